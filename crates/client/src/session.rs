@@ -140,13 +140,16 @@ impl Session {
 
     /// Begins to append a run, waiting only for room. Runs and entries submitted to one shard keep their order.
     pub async fn submit_run(&self, run: Run) -> PendingRun {
-        let (placed_by, (header, encoded)) = (run.placed_by, run.into_parts());
+        let (placed_by, is_synchronous, (header, encoded)) =
+            (run.placed_by, run.is_synchronous, run.into_parts());
         if let Err(error) = self.client.expect_shards(&[header.shard]).await {
             return PendingRun::failed(header, error);
         }
         self.client
             .shared()
-            .submit(|machine, now| machine.submit_placed_run(now, &self.seen, (header, &encoded), placed_by))
+            .submit(|machine, now| {
+                machine.submit_placed_run(now, &self.seen, (header, &encoded), placed_by, is_synchronous)
+            })
             .await
     }
 

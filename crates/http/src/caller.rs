@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
+use sennit::machine::Pace;
 use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
 use sennit_gateway::{Authorization, Credentials, Holder, Permit};
 use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
@@ -49,6 +50,8 @@ pub struct HttpCaller {
     pub holder: Holder,
     /// For the memory that the request's parameters expand to. They are held for as long as it is served.
     permits: Arc<Mutex<Vec<Permit>>>,
+    /// That of the request's connection.
+    pace: Arc<Pace>,
 }
 
 impl HttpCaller {
@@ -57,13 +60,14 @@ impl HttpCaller {
         state: &Arc<HttpState>,
         headers: &HeaderMap,
         abort: &AbortHandle,
+        pace: &Arc<Pace>,
     ) -> Result<Self, Problem> {
         let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         let token = bearer.map(|(_, token)| token.trim());
         let credentials = state.host.authenticate(token).ok_or_else(Problem::unauthenticated)?;
         let holder = Holder { principal: credentials.authorization.principal(), abort: abort.clone() };
-        Ok(Self { state: state.clone(), credentials, holder, permits: Arc::default() })
+        Ok(Self { state: state.clone(), credentials, holder, permits: Arc::default(), pace: pace.clone() })
     }
 
     pub fn authorization(&self) -> &Authorization {
@@ -86,7 +90,7 @@ impl HttpCaller {
     /// A session for this request alone, which has seen all that the context has.
     pub async fn session(&self, context: Option<&str>) -> Result<Session, Problem> {
         let context = context.map(str::parse).transpose()?;
-        let session = self.client().await?.session();
+        let session = self.client().await?.session_at(self.pace.clone());
         if let Some(context) = context {
             session.follow(&context).await?;
         }

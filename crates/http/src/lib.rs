@@ -177,10 +177,10 @@ async fn serve_connection(
     let (abort, eviction) = AbortHandle::new_pair();
     // A proxy may send several tokens' requests on one connection. It counts against the first.
     let permit = RefCell::new(None::<Permit>);
-    let latest_token = Cell::new(None);
+    let (latest_token, pace) = (Cell::new(None), Arc::default());
     let service = service_fn(|mut request: Request<_>| {
         fields::join_repeated(request.headers_mut());
-        let caller = HttpCaller::identify(&state, request.headers(), &abort).and_then(|caller| {
+        let caller = HttpCaller::identify(&state, request.headers(), &abort, &pace).and_then(|caller| {
             if let Some(filter) = &state.cross_site {
                 filter.check(request.uri().path(), request.headers())?;
             }

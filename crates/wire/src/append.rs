@@ -84,6 +84,8 @@ pub struct Append {
     /// The furthest record that the client has seen in each lane, unless it has sent that on this connection already.
     pub seen: Vec<SignedCommit>,
     pub placing: Placing,
+    /// Its callers will append no more until it is answered, so it gives a node no reason to batch.
+    pub is_synchronous: bool,
 }
 
 /// How keys chose an append's shards.

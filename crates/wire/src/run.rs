@@ -10,8 +10,6 @@ pub struct RunHeader {
     pub shard: Shard,
     pub entries: u32,
     pub sequence: Option<RecordSequence>,
-    /// Its producer can send no more until it is answered, so it gives a node no reason to batch.
-    pub is_synchronous: bool,
 }
 
 /// Names an idempotent producer among those of one token in one region. Later producers should have higher ids, since a

@@ -56,7 +56,7 @@ pub use self::append::{
     AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, TokenTag,
 };
 pub(crate) use self::append::{Chooser, PlacedBy};
-pub use self::append::{Destination, Destinations, PendingRun, Run, RunReceipt};
+pub use self::append::{Destination, Destinations, Pace, PendingRun, Run, RunReceipt};
 use self::barrier::Barriers;
 use self::calls::Calls;
 pub use self::calls::Mailbox;

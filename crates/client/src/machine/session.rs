@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use sennit_wire::{Anchor, ClusterId, Context, PerOrigin, SignedCommit, SignedPositions, Stamp};
 
+use super::Pace;
+
 /// A growing [`Context`]. Clones share it.
 #[derive(Clone, Debug)]
 pub struct SessionState(Arc<Shared>);
@@ -15,6 +17,9 @@ struct Shared {
     seen: Mutex<Seen>,
     /// Whether `seen` has any hearsay. Every append asks, and most need not take the lock.
     has_hearsay: AtomicBool,
+    own_pace: Pace,
+    /// Stands in for that, if the caller has a session for each request.
+    callers_pace: Option<Arc<Pace>>,
 }
 
 #[derive(Debug)]
@@ -34,8 +39,18 @@ pub struct Hearsay {
 
 impl SessionState {
     pub fn new(cluster: ClusterId) -> Self {
+        Self::with_pace(cluster, None)
+    }
+
+    pub(crate) fn with_pace(cluster: ClusterId, callers_pace: Option<Arc<Pace>>) -> Self {
         let seen = Seen { context: Context { cluster, ..Context::default() }, hearsay: None };
-        Self(Arc::new(Shared { seen: Mutex::new(seen), has_hearsay: AtomicBool::new(false) }))
+        let (has_hearsay, own_pace) = (AtomicBool::new(false), Pace::default());
+        Self(Arc::new(Shared { seen: Mutex::new(seen), has_hearsay, own_pace, callers_pace }))
+    }
+
+    #[inline]
+    pub(super) fn pace(&self) -> &Pace {
+        self.0.callers_pace.as_deref().unwrap_or(&self.0.own_pace)
     }
 
     pub fn context(&self) -> Context {

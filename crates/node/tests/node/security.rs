@@ -30,6 +30,7 @@ fn append(sequence: Sequence, body: Body) -> Request {
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body,
     })

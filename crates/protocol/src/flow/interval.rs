@@ -35,6 +35,7 @@ const APPENDS_LINGER: u32 = 3;
 const BACKGROUND_LINGER: u32 = 1;
 
 /// So many clients that wait for each answer cost little, and would each be held to one append in an interval.
+/// Clients [mark](sennit_wire::Append::is_synchronous) such appends, but cannot if each is made in a new session.
 const SYNCHRONOUS_CLIENTS: usize = 4;
 
 pub(crate) struct Interval {

@@ -176,8 +176,7 @@ impl Server {
         if let Request::Append(Append { seen, .. }) | Request::Trim { seen, .. } = &mut request {
             ctx.hear_from_client(std::mem::take(seen));
         }
-        if matches!(&request, Request::Append(append) if !append.body.run().is_some_and(|run| run.is_synchronous))
-        {
+        if matches!(&request, Request::Append(append) if !append.is_synchronous) {
             ctx.flow.interval.record_request(ctx.now, from);
         }
         if matches!(request, Request::Append(_)) {

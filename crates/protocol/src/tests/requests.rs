@@ -27,6 +27,7 @@ pub fn batch(lane: u16, serial: u64) -> Append {
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body: Body::Batch(batch.into()),
     }
@@ -51,6 +52,7 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body,
     }
@@ -75,6 +77,7 @@ pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body,
     }
@@ -106,6 +109,7 @@ pub fn conditional(
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body,
     }

@@ -118,3 +118,26 @@ fn a_few_clients_that_wait_for_each_answer_are_not_held_to_the_interval() {
         assert!(each < world.shape().tuning.round / 3, "{clients} clients waited {each:?} for each");
     }
 }
+
+#[test]
+fn nor_are_many_that_share_connections_and_write_to_every_node() {
+    for (clients, sessions_each) in [(5, 1), (50, 1), (1, 2), (1, 8), (6, 4)] {
+        let shape = Shape { disk_job: Duration::from_micros(300), ..Shape::of(&[3, 3], LANES, SHARDS) };
+        let mut world = World::healthy(shape);
+        let processes = Vec::from_iter((0..clients).map(|_| world.new_process(world.regions()[0])));
+        let began = world.now();
+        let writers = Vec::from_iter((0..clients * sessions_each).map(|number| {
+            let process = &processes[number % clients];
+            let (session, mut random) = (process.client().session(), fastrand::Rng::with_seed(number as u64));
+            world.spawn(process, async move {
+                for _ in 0..300 {
+                    session.append(random.u32(..SHARDS), "entry").await.unwrap();
+                }
+            })
+        }));
+        world.run_until("the appends", |_| writers.iter().all(|it| it.is_ready()));
+        let each = (world.now() - began) / 300;
+        println!("{clients} clients of {sessions_each} sessions waited {each:?} for each");
+        assert!(each < world.shape().tuning.round / 2);
+    }
+}

@@ -49,6 +49,8 @@ pub struct Batch {
     pub redo: Redo,
     /// Its fence is set when it is first sent.
     pub placing: Placing,
+    /// All of its entries are from [synchronous callers](super::pace).
+    pub is_synchronous: bool,
 }
 
 impl Batch {
@@ -203,6 +205,7 @@ impl InFlight {
             body: batch.body.clone(),
             seen,
             placing: batch.placing.clone(),
+            is_synchronous: batch.is_synchronous,
         };
         view.outbox.push_back((head, Request::Append(append)));
     }

@@ -43,6 +43,7 @@ struct OpenBatch {
     sessions: Vec<(SessionState, u32)>,
     completion: Arc<Completion>,
     notes: Vec<EntryNote>,
+    is_synchronous: bool,
 }
 
 pub struct LaneWriter {
@@ -89,6 +90,7 @@ impl LaneWriter {
     #[inline]
     pub fn join(
         &mut self,
+        now: Option<Time>,
         session: &SessionState,
         number: u64,
         (shard, to): (Shard, &[Destination]),
@@ -111,6 +113,7 @@ impl LaneWriter {
         open.entries += 1;
         open.room_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
         open.number = number;
+        open.is_synchronous &= session.pace().record_append(now);
         let place = open.entries - 1;
         if number > 0 || to[0].hash.is_some() {
             open.notes.extend(to.iter().map(|&to| EntryNote { place, number, to }));
@@ -148,6 +151,7 @@ impl LaneWriter {
             sessions: Vec::new(),
             completion: Arc::default(),
             notes: Vec::new(),
+            is_synchronous: true,
         });
     }
 
@@ -168,6 +172,7 @@ impl LaneWriter {
             completion: open.completion,
             redo: Redo::Entries(open.notes),
             placing: Placing::default(),
+            is_synchronous: open.is_synchronous,
         });
     }
 

@@ -15,6 +15,7 @@ mod key;
 mod lane_writer;
 mod named;
 mod numberer;
+mod pace;
 mod pending;
 mod placing;
 mod redo;
@@ -38,6 +39,7 @@ pub use self::key::{AppendKey, TokenTag};
 use self::lane_writer::LaneWriter;
 pub use self::named::{NamedWriter, OpenWriter};
 use self::numberer::Numberer;
+pub use self::pace::Pace;
 use self::pending::BatchOutcome;
 pub(super) use self::pending::Completion;
 pub use self::pending::{KeyedPending, Pending};
@@ -213,6 +215,7 @@ impl Appends {
         if receipt == Receipt::Refused(Refusal::DiskFull) && batch.body.key().is_none() {
             self.budget.lane(lane).disk_full_until = now + DISK_FULL_PAUSE;
         }
+        batch.sessions.iter().for_each(|(session, _)| session.pace().record_answer(now));
         for batch in [batch].into_iter().chain(stranded) {
             self.finish(id.writer, lane, batch, outcome, view);
         }

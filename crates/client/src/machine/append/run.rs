@@ -31,6 +31,7 @@ pub struct Run {
     header: RunHeader,
     encoded: Vec<u8>,
     pub(crate) placed_by: PlacedBy,
+    pub(crate) is_synchronous: bool,
 }
 
 impl Run {
@@ -41,8 +42,13 @@ impl Run {
 
     /// The same, with room for entries of about so many bytes.
     pub fn with_capacity(shard: impl Into<Shard>, bytes: usize) -> Self {
-        let header = RunHeader { shard: shard.into(), entries: 0, sequence: None, is_synchronous: false };
-        Self { header, placed_by: None, encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)) }
+        let header = RunHeader { shard: shard.into(), entries: 0, sequence: None };
+        Self {
+            header,
+            placed_by: None,
+            is_synchronous: false,
+            encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)),
+        }
     }
 
     /// Makes it an idempotent producer's. It is then appended only if it is that producer's next run on the shard, and
@@ -55,7 +61,7 @@ impl Run {
     /// Says whether its producer can send no more until it is answered. Waiting for a group commit would only slow such
     /// a producer, so its runs wait only if other appends have made the node batch.
     pub fn synchronous(mut self, is_synchronous: bool) -> Self {
-        self.header.is_synchronous = is_synchronous;
+        self.is_synchronous = is_synchronous;
         self
     }
 
@@ -169,7 +175,7 @@ impl ClientCore {
         header: RunHeader,
         encoded: &Bytes,
     ) -> Result<PendingRun, NoRoom> {
-        self.submit_placed_run(now, session, (header, encoded), None)
+        self.submit_placed_run(now, session, (header, encoded), None, false)
     }
 
     pub(crate) fn submit_placed_run(
@@ -178,6 +184,7 @@ impl ClientCore {
         session: &SessionState,
         (header, encoded): (RunHeader, &Bytes),
         placed_by: PlacedBy,
+        is_synchronous: bool,
     ) -> Result<PendingRun, NoRoom> {
         if header.entries == 0 {
             return Ok(PendingRun::failed(header, BadEntry::EmptyRun));
@@ -191,7 +198,7 @@ impl ClientCore {
                 now,
                 session,
                 lane,
-                body,
+                (body, is_synchronous),
                 (header.entries, encoded.len()),
                 placed_by,
             )?,
@@ -219,7 +226,7 @@ impl ClientCore {
             Some(Ok(key)) => Body::Keyed(key, encoded.clone()),
             Some(Err(refused)) => return Ok(Pending::failed(AppendError::Refused(refused))),
         };
-        self.queue_whole(now, session, lane, body, (entries, encoded.len()), placed_by)
+        self.queue_whole(now, session, lane, (body, false), (entries, encoded.len()), placed_by)
     }
 
     /// Binds a key to the digest of a whole batch, in the key's own lane.
@@ -238,7 +245,7 @@ impl ClientCore {
             now,
             session,
             self.view.layout.home(key.hash.0),
-            Body::Claim(key, digest),
+            (Body::Claim(key, digest), false),
             (1, 0),
             None,
         )
@@ -249,7 +256,7 @@ impl ClientCore {
         now: Time,
         session: &SessionState,
         lane: Lane,
-        body: Body,
+        (body, is_synchronous): (Body, bool),
         (entries, bytes): (u32, usize),
         placed_by: PlacedBy,
     ) -> Result<Pending, NoRoom> {
@@ -272,6 +279,7 @@ impl ClientCore {
             completion: Arc::default(),
             redo: self.redo_whole(placed_by),
             placing: Default::default(),
+            is_synchronous: session.pace().record_append(Some(now)) || is_synchronous,
         };
         self.appends.budget.take_for_entry(lane, batch.bytes);
         let pending = Pending::new(&batch.completion, 0);

@@ -52,7 +52,7 @@ impl ClientCore {
         let lane_writer = appends
             .lane_writer(appends.own, lane)
             .filter(|lane_writer| lane_writer.gathered() % TIMED_EVERY != 0)?;
-        let pending = lane_writer.join(session, 0, (shard, &to), data)?;
+        let pending = lane_writer.join(None, session, 0, (shard, &to), data)?;
         appends.budget.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         Some(pending)
     }
@@ -290,12 +290,13 @@ impl ClientCore {
         self.appends.budget.check(lane, Sequence::Batches)?;
         self.appends.budget.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         let lane_writer = self.appends.lane_writer(writer, lane).expect("the writer is open");
-        if let Some(pending) = lane_writer.join(session, number, (shard, to), data) {
+        if let Some(pending) = lane_writer.join(Some(now), session, number, (shard, to), data) {
             return Ok(pending);
         }
         lane_writer.begin_batch(now, data.len(), &self.view.tuning);
-        let pending =
-            lane_writer.join(session, number, (shard, to), data).expect("an empty batch takes any entry");
+        let pending = lane_writer
+            .join(Some(now), session, number, (shard, to), data)
+            .expect("an empty batch takes any entry");
         self.appends.mark_dirty(writer, lane);
         Ok(pending)
     }
@@ -365,6 +366,7 @@ impl ClientCore {
                 fence: None,
                 first_shards: if key.is_some() { self.first_shards(to) } else { Vec::new() },
             },
+            is_synchronous: session.pace().record_append(Some(now)),
         };
         let pending = Pending::new(&batch.completion, 0);
         self.appends.lane_writer(writer, lane).expect("the writer is open").atomics.waiting.push_back(batch);

@@ -299,7 +299,7 @@ impl Head {
             }
             (answer, _) => answer,
         });
-        if !pending.append.body.run().is_some_and(|run| run.is_synchronous) {
+        if !pending.append.is_synchronous {
             ctx.flow.interval.record_batch(count);
         }
         ctx.totals.entries += count;

@@ -31,6 +31,7 @@ fn batch(key: u64, serial: u64) -> Append {
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body: Body::Batch(Bytes::new()),
     }

@@ -28,6 +28,7 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         numbering: None,
         controller_epoch: 0,
         placing: Default::default(),
+        is_synchronous: false,
         seen: Vec::new(),
         body,
     };
