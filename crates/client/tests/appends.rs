@@ -100,6 +100,11 @@ impl Script {
         (self.submit(shard), self.sent(0).remove(0))
     }
 
+    fn send_atomic(&mut self) -> Append {
+        drop(self.client.submit_atomic(self.now, &self.session, &[Shard(0), Shard(2)], b"data").unwrap());
+        self.sent(0).remove(0)
+    }
+
     /// Opens a writer, with each lane answering as `standing` says, given the incarnation asked for.
     fn open(&mut self, standing: impl Fn(Lane, u64) -> WriterState) -> Result<NamedWriter, WriterError> {
         let mut opening = self.client.begin(self.now, OpenWriter::new("billing"));
@@ -185,6 +190,30 @@ fn later_receipts_do_not_hide_that_an_earlier_one_was_lost() {
         script.sent(100);
     }
     assert_eq!(serials(&script.sent(200)), [(0, 0)]);
+}
+
+#[test]
+fn slow_answers_do_not_put_off_resends_for_long() {
+    let mut script = Script::new(eager());
+    let earlier = Vec::from_iter((0..20).map(|_| script.send_atomic()));
+    for append in &earlier {
+        assert_eq!(script.sent(300), []);
+        script.answer(append, Receipt::Stamped(stamp(10)));
+    }
+    let lost = [script.send_atomic()];
+    for _ in 0..3 {
+        assert_eq!(script.sent(1900), []);
+        assert!((0..60).any(|_| script.sent(10) == lost));
+    }
+}
+
+#[test]
+fn an_earlier_receipt_does_not_put_off_an_atomic_append_that_was_turned_away() {
+    let mut script = Script::new(eager());
+    let [taken, turned_away] = [script.send_atomic(), script.send_atomic()];
+    script.hear(Response::Retry { lane: turned_away.lane });
+    script.answer(&taken, Receipt::Stamped(stamp(10)));
+    assert_eq!(serials(&script.sent(20)), [(1, 1)]);
 }
 
 #[test]

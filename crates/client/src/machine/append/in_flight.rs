@@ -28,6 +28,9 @@ use crate::machine::view::{SHORT_WAIT, View};
 /// The most appends in flight, however small they are.
 const MAX_IN_FLIGHT: usize = 1024;
 
+/// Slow answers put a resend off by no more than this. The congestion that slowed them may be long over.
+const MAX_LATENCY_WAIT: Duration = Duration::from_secs(2);
+
 /// A batch or an atomic append, whole and ready to go.
 pub struct Batch {
     pub body: Body,
@@ -88,8 +91,8 @@ pub struct InFlight {
     latency: Duration,
     /// Resends since the front last moved.
     resends: u32,
-    /// The head has dropped a batch, so new ones would only fall into the gap.
-    is_paused: bool,
+    /// The head may have dropped one of those that were sent, so no answer puts the resend off.
+    is_turned_away: bool,
 }
 
 impl InFlight {
@@ -108,7 +111,7 @@ impl InFlight {
             resend_at: Time::NEVER,
             latency: Duration::ZERO,
             resends: 0,
-            is_paused: false,
+            is_turned_away: false,
         }
     }
 
@@ -130,7 +133,8 @@ impl InFlight {
     }
 
     fn has_serial(&self) -> bool {
-        !self.is_paused
+        // After a dropped batch, new ones would only fall into the gap.
+        !(self.is_turned_away && self.sequence == Sequence::Batches)
             && (self.sent.len() as u64) < WRITER_WINDOW
             && self.in_flight < MAX_IN_FLIGHT
             && self.congestion_window.has_room(self.cost_in_flight(), self.in_flight_bytes)
@@ -152,7 +156,7 @@ impl InFlight {
             (0..self.sent.len()).for_each(|place| self.send(place, head, view));
             self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
             self.resends += 1;
-            self.is_paused = false;
+            self.is_turned_away = false;
             self.resend_at = now + self.resend_delay(self.resends.min(3), view);
         }
         while self.has_serial()
@@ -183,7 +187,8 @@ impl InFlight {
 
     /// How long to wait for an answer before sending again.
     fn resend_delay(&self, doublings: u32, view: &mut View) -> Duration {
-        view.backoff(view.tuning.resend_after.max(3 * self.latency), doublings)
+        let for_latency = (3 * self.latency).min(MAX_LATENCY_WAIT / (1 << doublings));
+        view.backoff(view.tuning.resend_after.max(for_latency), doublings)
     }
 
     fn send(&self, place: usize, head: NodeId, view: &mut View) {
@@ -247,11 +252,11 @@ impl InFlight {
             self.first += 1;
         }
         if self.sent.is_empty() {
-            (self.resend_at, self.resends, self.is_paused) = (Time::NEVER, 0, false);
+            (self.resend_at, self.resends, self.is_turned_away) = (Time::NEVER, 0, false);
         } else if place == 0 && succeeded {
             // Only the front counts as progress: later answers must not hide that its own was lost.
             self.resends = 0;
-            if !self.is_paused && self.resend_at > now {
+            if !self.is_turned_away && self.resend_at > now {
                 self.resend_at = now + self.resend_delay(0, view);
             }
         }
@@ -297,9 +302,9 @@ impl InFlight {
     /// Pauses sending, because the head answered `Retry`.
     pub fn back_off(&mut self, now: Time, view: &mut View) {
         if !self.sent.is_empty() {
-            self.resend_at =
-                self.resend_at.min(now + view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency));
-            self.is_paused = self.sequence == Sequence::Batches;
+            let wait = view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency);
+            self.resend_at = self.resend_at.min(now + wait);
+            self.is_turned_away = true;
         }
     }
 
