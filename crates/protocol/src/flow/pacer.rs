@@ -55,6 +55,8 @@ pub(super) struct Pacer {
     /// The standing queue at the last tick. It is zero if that was within the target.
     pub delay: Duration,
     pub jitter: Duration,
+    /// How many it is the mean of.
+    jitter_readings: u32,
     /// The last readings, the newest first.
     readings: [Duration; READINGS],
     used_bytes_per_s: f64,
@@ -97,6 +99,7 @@ impl Default for Pacer {
             bytes_per_s: FULL_BYTES_PER_S,
             delay: Duration::ZERO,
             jitter: Duration::ZERO,
+            jitter_readings: 1,
             readings: Default::default(),
             used_bytes_per_s: 0.0,
             peak_bytes_per_s: 0.0,
@@ -145,9 +148,19 @@ impl Pacer {
         }
     }
 
+    /// Averaging in a silence, or a reading that sparse traffic has left in place, would make the first jitter look like a queue.
+    fn update_jitter(&mut self, reading: Duration) {
+        if self.readings == [Duration::ZERO; READINGS] {
+            (self.jitter, self.jitter_readings) = (self.jitter - self.jitter / JITTER_READINGS, 1);
+        } else if reading != self.readings[0] || reading.is_zero() {
+            let fall = self.readings[0].saturating_sub(reading).min(MAX_FALL);
+            self.jitter_readings = JITTER_READINGS.min(self.jitter_readings + 1);
+            self.jitter = (self.jitter * (self.jitter_readings - 1) + fall) / self.jitter_readings;
+        }
+    }
+
     fn record_reading(&mut self, reading: Duration) {
-        let fall = self.readings[0].saturating_sub(reading).min(MAX_FALL);
-        self.jitter = (self.jitter * (JITTER_READINGS - 1) + fall) / JITTER_READINGS;
+        self.update_jitter(reading);
         self.readings.rotate_right(1);
         self.readings[0] = reading;
         self.delay = Duration::ZERO;
