@@ -27,6 +27,9 @@ use self::pacer::{DelayFilter, Pacer};
 use crate::messages::Timing;
 use crate::timeouts::{COMPACTION_HOLD, QUEUE_REPORT_TIMEOUT};
 
+/// A link is thin if no burst has come this fast.
+pub(crate) const THIN_BYTES_PER_S: f64 = 6e6;
+
 /// Compaction waits for a catch-up that moves this much in a tick. A slower one leaves it room, and may last for hours.
 const FAST_CATCH_UP_BYTES: u64 = 512 << 10;
 
@@ -62,6 +65,8 @@ pub(crate) struct Scheduler {
     pub inbound_backlog_bytes: u64,
     /// Bursts from other regions have been timed, and all came slowly.
     pub is_link_thin: bool,
+    /// The most that this process has taken in, from peers and clients together.
+    pub peak_intake_bytes_per_s: u64,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
 }
@@ -150,7 +155,9 @@ impl Scheduler {
 
     /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.
     pub fn is_overrun(&self) -> bool {
-        self.egress.is_overrun(self.is_link_thin) || self.ingress.is_overrun(self.is_link_thin)
+        // Jitter can make a link seem thin. The readings are of the node's own card, and one that has carried more is not.
+        let is_thin = self.is_link_thin && (self.peak_intake_bytes_per_s as f64) < THIN_BYTES_PER_S;
+        self.egress.is_overrun(is_thin) || self.ingress.is_overrun(is_thin)
     }
 
     /// How far apart chance alone may put two messages that were sent here together.

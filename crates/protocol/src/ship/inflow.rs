@@ -16,6 +16,7 @@ use sennit_wire::{Origin, Time};
 
 use super::shared_credit::{Claim, NODE_CREDIT_BYTES, OWN_BYTES};
 use crate::context::{NodeContext, Relays};
+use crate::flow::THIN_BYTES_PER_S;
 use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
 use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
 
@@ -38,9 +39,6 @@ const MAX_GROWTH: u64 = 32;
 
 /// A burst shows all of a link's speed, of which appends may leave only this much.
 const BURST_TRUST: f64 = 0.125;
-
-/// A link is thin if no burst has come this fast.
-pub(super) const THIN_BYTES_PER_S: f64 = 6e6;
 
 /// No flight is taken to be shorter.
 const RESOLUTION: Duration = Duration::from_millis(1);

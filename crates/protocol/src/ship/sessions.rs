@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::NodeId;
 
-use super::inflow::{Demand, Inflow, THIN_BYTES_PER_S};
+use super::inflow::{Demand, Inflow};
 use super::receiver::MirrorReceiver;
 use super::shared_credit::max_windows;
 use super::slow_paths::SlowPaths;
 use super::sources::is_old;
 use crate::context::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
+use crate::flow::THIN_BYTES_PER_S;
 use crate::messages::SessionKey;
 use crate::timeouts::PULL_INTERVAL;
 

@@ -136,6 +136,14 @@ fn jitter_does_not_slow_a_catch_up() {
     assert!(times.iter().all(|(_, took)| *took < Duration::from_secs(5)), "{times:?}");
 }
 
+/// BUG-2550 showed in one schedule of three.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn jitter_in_a_first_burst_does_not_pause_a_busy_nodes_backlog() {
+    let times = Vec::from_iter((5001..=5009).map(|us| drain_time(Duration::from_micros(us))));
+    assert!(times.iter().all(|took| *took < Duration::from_secs(5)), "{times:?}");
+}
+
 /// A twentieth of promise 9's 6 GB. The jitter begins in the catch-up, as it does on a machine that the catch-up makes busy.
 #[test]
 #[ignore = "long; .ci/run runs it"]
