@@ -169,10 +169,13 @@ impl<'a> Outliers<'a> {
                 let is_sender_cleared =
                     !is_sender_queueing && Duration::from_millis(link.lasted_ms) >= 2 * MIN_BACKLOG_AGE;
                 let hears_others_late = vitals.late_senders.iter().any(|it| *it != sender);
+                let hears_others_slowly = (vitals.backlogs.iter()).any(|it| {
+                    it.from != sender && is_punctual(&it.from) && has_lasted(it) && is_slow(it.bytes_per_s)
+                });
                 // Its acks from TCP queue behind what it is receiving.
                 if is_sender_queueing && is_slow(sent.max(self.nodes[&sender].latest_work.received)) {
                     slow.push(sender);
-                } else if (!vitals.hears_any_on_time || is_sender_cleared)
+                } else if (!vitals.hears_any_on_time || hears_others_slowly || is_sender_cleared)
                     && is_slow(vitals.latest_work.received)
                     && (hears_others_late || !self.view.is_falling_silent(sender))
                 {
