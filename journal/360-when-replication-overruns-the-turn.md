@@ -1,6 +1,6 @@
 # When replication overruns the turn
 
-2027-01-08. Status: not adopted. The code is 3c2ba72b. It passes BUG-2000's test and fails four long ones, and its last four changes were never compiled.
+2027-01-08. Status: adopted. Code: `flow/interval.rs` and `region/epoch/timing.rs` in `protocol`, and `stripe/striper.rs` in `link`.
 
 ## The problem
 

@@ -1,12 +1,8 @@
 # BUG-2000: the fixed interval made large regions on slow connections slower
 
-2027-01-08. Severity: medium. Status: **open**.
+2027-01-08. Severity: medium. Status: **fixed**.
 
-**Kind.** Outages and stalls.
-
-**What happens.** In a simulation of three regions of eight nodes, with connections of 4 MB/s and clocks that disagree, append p99 is 17.5 ms and remote delivery's is 197 ms. They used to be within 15 and 150.
-
-**How to avoid it.** Set `tuning.round = "2ms"`, which gives 11.5 and 158 ms there, and takes more CPU.
+**What happened.** In a simulation of three regions of eight nodes, with connections of 4 MB/s and clocks that disagree, append p99 was 17.5 ms and remote delivery's was 197 ms. They used to be within 15 and 150.
 
 **How it showed.** It is a regression from [the fixed interval](270-one-interval-for-all-lanes.md). The long test of that model failed once the interval, the links and shipping had all been rebuilt. It was not bisected.
 
@@ -21,8 +17,8 @@
 | Clocks that agree | 17.3 | 448 |
 
 **The cause** has two parts. An interval's record of a hot lane is about one stripe, so it crosses one connection, in 4 ms. And a remote entry waits for a start or a turn at about twelve hops, each time for the slowest lane.
-The last two rows were not traced, and may be another fault.
+The 448 ms was the simulator's own: its links for bulk took four round trips to widen, though a real node's have their connections from the start. With them, it was 199 ms.
 
-**The test.** `open_bug_the_model_meets_its_latency_targets_with_no_failover`. While it fails, its later checks of placement and of the history do not run.
+**The fix** is [smaller stripes, and no schedule for a node whose commits overrun it](360-when-replication-overruns-the-turn.md). That gives 10.3 and 143 ms.
 
-**What is left.** All of it. Try sending `Commit`, `Copied` and `Progress` at once when an epoch waits for them, and smaller stripes on slow connections.
+**The test** is `the_model_meets_its_latency_targets_with_no_failover`, with its limits unchanged.

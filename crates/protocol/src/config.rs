@@ -42,7 +42,7 @@ pub struct Tuning {
     /// A lane that writes more than this sends each record to one follower, which passes it on. That
     /// halves what its head sends, and adds a hop.
     pub relay_above_bytes_per_s: u64,
-    /// The least time between epochs. Longer is cheaper, and makes other regions lag more.
+    /// The time between epochs, to within a `round`. Longer is cheaper, and makes other regions lag more.
     #[serde(with = "humantime_serde")]
     pub epoch: Duration,
     /// The longest that a busy node lets appends gather before it writes them. Longer is cheaper, and slower.

@@ -5,7 +5,7 @@
 //!
 //! A batch that is late waits for a whole interval, and timers, threads and networks are all late by varying amounts.
 //! So the planned time tracks a low quantile of the times that would just have done: it moves quickly toward an earlier
-//! one, and slowly toward a later. See journal/162 and 361.
+//! one, and slowly toward a later. See journal/162.
 
 use std::time::Duration;
 
@@ -38,7 +38,8 @@ impl Cadence {
     /// Takes what the node said of a batch that was sent at `sent`.
     pub fn record(&mut self, now: Time, sent: Time, BatchTiming { waited_us, length_us }: BatchTiming) {
         let [waited, length] = [waited_us, length_us].map(|us| Duration::from_micros(us.into()));
-        let (margin, is_known) = (length / MARGIN_FRACTION, now < self.trusted_until && length == self.period);
+        let (margin, is_known) =
+            (length / MARGIN_FRACTION, now < self.trusted_until && length == self.period);
         // Had it been sent at this time, it would have come just as a group commit began.
         let last_chance = sent + (waited + length);
         self.trusted_until = now + TRUSTED_INTERVALS * length;
@@ -99,7 +100,8 @@ mod tests {
             let sent_us = planned_us + random.u64(..=timer_us);
             let arrived_us = sent_us + random.u64(200..400);
             let commit_us = arrived_us.next_multiple_of(LENGTH_US);
-            let timing = BatchTiming { waited_us: (commit_us - arrived_us) as u16, length_us: LENGTH_US as u16 };
+            let timing =
+                BatchTiming { waited_us: (commit_us - arrived_us) as u16, length_us: LENGTH_US as u16 };
             now_us = sent_us + 1;
             cadence.record(Time(now_us * 1000), Time(sent_us * 1000), timing);
             waits.push(commit_us - planned_us);

@@ -26,7 +26,7 @@ use sennit_wire::{JoinTicket, Wire};
 
 pub use self::detector::CongestionDetector;
 pub use self::reassembler::{MAX_BUFFERED_BYTES, Reassembler};
-pub use self::striper::Striper;
+pub use self::striper::{Striper, chunk_bytes};
 
 /// The most connections that a stream has. Between real machines, more than this gained nothing.
 pub const MAX_CONNECTIONS: usize = 8;

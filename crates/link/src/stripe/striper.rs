@@ -25,9 +25,20 @@ const MAX_BYTES_PER_S: f64 = 1e9;
 /// A bucket holds what it gains in this long, and a chunk is no larger than a bucket.
 const BURST: Duration = Duration::from_millis(2);
 
-/// Each chunk may cost a system call at both ends. A machine that is short of CPU looks congested, and
-/// smaller chunks would then make it shorter still.
-const MIN_CHUNK_BYTES: usize = 16 << 10;
+/// Each chunk may cost a system call at both ends, but a larger one takes milliseconds to cross a slow connection.
+const MIN_CHUNK_BYTES: usize = 4 << 10;
+
+/// A connection takes no chunk while it has this much unsent.
+const MAX_UNSENT_BYTES: usize = 16 << 10;
+
+/// The size of a chunk, just after a connection has been found congested at this rate.
+pub fn chunk_bytes(bytes_per_s: u64) -> usize {
+    bucket_bytes(bytes_per_s as f64 / 2.0)
+}
+
+fn bucket_bytes(paced_bytes_per_s: f64) -> usize {
+    ((paced_bytes_per_s * BURST.as_secs_f64()) as usize).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
+}
 
 #[derive(Debug)]
 pub struct Striper {
@@ -192,7 +203,7 @@ impl Striper {
             pacing.bytes_per_s *= elapsed.div_duration_f64(DOUBLING_TIME).exp2();
             pacing.bytes_per_s = pacing.bytes_per_s.min(u64::MAX as f64);
             gain = pacing.bytes_per_s * elapsed.as_secs_f64();
-            depth = ((pacing.bytes_per_s * BURST.as_secs_f64()) as usize).clamp(MIN_CHUNK_BYTES, depth);
+            depth = bucket_bytes(pacing.bytes_per_s);
         }
         self.pacing.take_if(|pacing| pacing.bytes_per_s > MAX_BYTES_PER_S);
         self.connections.iter_mut().for_each(|it| it.tokens = (it.tokens + gain).min(depth as f64));
@@ -224,9 +235,9 @@ impl Striper {
 }
 
 impl Outgoing {
-    /// Whatever a slow connection holds delays the whole stream, so it is given one chunk at a time.
+    /// Whatever a slow connection holds delays the whole stream, so it is given little at a time.
     fn has_room(&self) -> bool {
-        self.takes_chunks && self.unsent.len() < MIN_CHUNK_BYTES
+        self.takes_chunks && self.unsent.len() < MAX_UNSENT_BYTES
     }
 
     fn put_header(&mut self, tag: u8, body_bytes: usize, value: u32) {

@@ -18,7 +18,11 @@
 //! begin by the wall clock, so where clocks agree, each step of an atomic append is in time for the next lane's record.
 //! Receipts tell clients the phase, and they send just before the start. Only speed depends on any of that.
 //!
-//! The gauge is `sennit_batch_delay_seconds`, and journal/270 has the measurements.
+//! That schedule presumes that replication is over by the turn. With slow disks or links, or clocks that disagree, it
+//! *overruns*, and a remote entry would miss its slot at each of a dozen hops. Then reports and epochs go in any round,
+//! and the turn lasts to the interval's end. It takes more writes, and no more wake-ups for messages.
+//!
+//! The gauge is `sennit_batch_delay_seconds`, and journal/270 and 360 have the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +38,9 @@ const APPENDS_LINGER: u32 = 3;
 /// The same for being busy. Each of those intervals takes two wake-ups, and at a trickle copies come in short bursts.
 const BACKGROUND_LINGER: u32 = 1;
 
+/// Replication overruns if it has gone on past the turn in so many of the last 32 intervals.
+const OVERRUN_INTERVALS: u32 = 16;
+
 /// So many clients that wait for each answer cost little, and would each be held to one append in an interval.
 /// Clients [mark](sennit_wire::Append::is_synchronous) such appends, but cannot if each is made in a new session.
 const SYNCHRONOUS_CLIENTS: usize = 4;
@@ -44,6 +51,8 @@ pub(crate) struct Interval {
     length: Duration,
     ends: Time,
     has_had_turn: bool,
+    /// A bit for each recent interval, the newest lowest: whether a record came or was committed in its second half.
+    overruns: u32,
     appends: Demand,
     background: Demand,
     /// The last few that have appended, the newest first.
@@ -103,6 +112,7 @@ impl Interval {
             length,
             ends: now.time,
             has_had_turn: true,
+            overruns: 0,
             appends: Demand::new(APPENDS_LINGER),
             background: Demand::new(BACKGROUND_LINGER),
             clients: VecDeque::new(),
@@ -153,6 +163,7 @@ impl Interval {
         let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time);
         self.ends = now + (self.length - Duration::from_nanos((wall.as_nanos() % length_ns) as u64));
         self.has_had_turn = false;
+        self.overruns = self.overruns.unbounded_shl(passed);
     }
 
     /// Decides what this round is. The inputs that make a node busy are not themselves held up.
@@ -167,9 +178,11 @@ impl Interval {
         }
         let is_turn_due = !self.has_had_turn && now >= self.turn_at();
         self.has_had_turn |= is_turn_due;
+        let is_overrun = self.is_overrun();
+        let is_still_turn = is_overrun && self.has_had_turn;
         self.round = Round {
-            is_start: is_over || !was_busy,
-            is_turn: is_turn_due || has_missed_turn || !was_busy || !self.is_busy(),
+            is_start: is_over || is_overrun || !was_busy,
+            is_turn: is_turn_due || is_still_turn || has_missed_turn || !was_busy || !self.is_busy(),
             makes_records: is_over || !was_batching,
         };
         self.appends.judge();
@@ -190,6 +203,12 @@ impl Interval {
         if self.is_batching() {
             self.shared_sync.record_arrival(now, self.nearest_start(now), self.length, from);
         }
+        self.record_replication(now);
+    }
+
+    /// Notes that a record has come, or has been committed.
+    pub fn record_replication(&mut self, now: Time) {
+        self.overruns |= u32::from(self.is_busy() && now >= self.turn_at());
     }
 
     /// Until when the log's next write should wait for the rest of the interval's records, if at all.
@@ -202,6 +221,11 @@ impl Interval {
 
     pub fn is_batching(&self) -> bool {
         self.appends.is_high() && !self.length.is_zero()
+    }
+
+    /// Whether replication has lately gone on past the turn.
+    pub fn is_overrun(&self) -> bool {
+        self.overruns.count_ones() >= OVERRUN_INTERVALS
     }
 
     pub fn is_busy(&self) -> bool {

@@ -7,14 +7,14 @@
 //! its links in the same way.
 //!
 //! A flow of control or data uses as many connections as a real link has. Any other uses one until the real
-//! [`CongestionDetector`] finds that congested, and eight a few round trips later. Its messages stay in order, except that a node's pages wait in the
+//! [`CongestionDetector`] finds that congested, and eight soon after. Its messages stay in order, except that a node's pages wait in the
 //! real [`FairQueue`], where its other responses overtake them, as in a real node's outbox.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS, unpaced_connections};
+use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS, chunk_bytes, unpaced_connections};
 use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
 
@@ -76,7 +76,10 @@ impl SendQueue {
     /// and must not wait for the rest of the turn.
     fn next_turn_bytes(&self) -> u64 {
         let (taken, mut start) = (self.turns.iter().sum::<u64>(), 0);
-        let whole_turn = self.waiting_bytes.min(TURN_BYTES);
+        let mut whole_turn = self.waiting_bytes.min(TURN_BYTES);
+        if self.connection_bytes_per_s > 0 {
+            whole_turn = whole_turn.min(chunk_bytes(self.connection_bytes_per_s) as u64);
+        }
         for queued in &self.messages {
             if start >= taken + whole_turn {
                 break;
@@ -195,7 +198,9 @@ impl World {
         if let Some(bytes_per_s) = queue.detector.handle_bytes(bytes as usize, || now) {
             queue.connection_bytes_per_s = bytes_per_s / (queue.turns.len() as u64 + 1);
             if now >= queue.wide.end {
-                queue.wide.start = now + 2 * WIDENING_ROUND_TRIPS * self.hop(flow.from, flow.to);
+                // A link between nodes has its connections already, and the sender need only hear the report.
+                let hops = if flow.channel.is_some() { 1 } else { 2 * WIDENING_ROUND_TRIPS };
+                queue.wide.start = now + hops * self.hop(flow.from, flow.to);
             }
             queue.wide.end = now + WIDE_FOR;
         }

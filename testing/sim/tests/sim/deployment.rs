@@ -46,9 +46,8 @@ fn p99(mut waits: Vec<Duration>) -> Duration {
 }
 
 #[test]
-#[ignore = "open bug: BUG-2000"]
-#[should_panic(expected = "assertion failed: append <= Duration::from_millis(15)")]
-fn open_bug_the_model_meets_its_latency_targets_with_no_failover() {
+#[ignore = "long; .ci/run runs it"]
+fn the_model_meets_its_latency_targets_with_no_failover() {
     let limits = Limits {
         node_bytes_per_s: Some(60_000_000),
         connection_bytes_per_s: Some(4_000_000),

@@ -345,6 +345,7 @@ impl Pipeline {
         );
         assert!(ctx.tip(lane).position.index < index, "R5: lane {lane}: {index} was committed early");
         self.window.record(ctx.now, bytes as u64);
+        ctx.flow.interval.record_replication(ctx.now);
         self.bytes -= bytes;
 
         log.commit(ctx, index);

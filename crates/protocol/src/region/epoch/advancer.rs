@@ -218,7 +218,7 @@ impl EpochAdvancer {
             return false;
         }
         self.is_epoch_wanted = false;
-        self.timing.record_opened(ctx.now, ctx.setup.tuning.epoch);
+        self.timing.record_opened(ctx.now, ctx.setup.tuning.epoch, &ctx.flow.interval);
         true
     }
 

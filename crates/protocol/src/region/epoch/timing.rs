@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
+use crate::flow::Interval;
 use crate::timeouts::MAX_SMALL_ADMISSION_DELAY;
 
 /// In multiples of `tuning.epoch`.
@@ -54,8 +55,11 @@ impl EpochTiming {
         self.admitted_entries = copied_entries;
     }
 
-    pub fn record_opened(&mut self, now: Time, epoch: Duration) {
-        self.earliest = now + epoch;
+    /// Batching lanes enter an epoch only at an interval's start, so its length is in whole intervals. That is rounded
+    /// up, unless slow commits already make deliveries late.
+    pub fn record_opened(&mut self, now: Time, epoch: Duration, interval: &Interval) {
+        let rounding = if interval.is_overrun() { interval.delay() * 3 / 4 } else { Duration::ZERO };
+        self.earliest = now + epoch.saturating_sub(rounding);
         self.earliest_small = now + epoch.max(MAX_SMALL_ADMISSION_DELAY.min(SMALL_ADMISSION_EPOCHS * epoch));
     }
 }
