@@ -3,6 +3,8 @@
 //! It takes only records whose entries are all admitted, so no total has an entry that the region may never get (N3).
 //! If records are gone before it has seen them, as for a region that joins late, it takes another region's totals.
 
+use std::collections::VecDeque;
+
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, Generation, Index, Record, Seek, Shard, Stamp, Stream};
 
@@ -15,9 +17,9 @@ use crate::timeouts::TOTALS_INTERVAL;
 /// The most totals in one message, and about the most in one record.
 pub(super) const MAX_ROWS: usize = 4096;
 
-/// These bound one step's work.
+/// These bound one step's work. Appends wait for the disk while it reads.
 const MAX_RECORDS: Index = 1024;
-const MAX_READ_BYTES: u32 = 1 << 20;
+const MAX_READ_BYTES: u32 = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Tallier {
@@ -26,6 +28,8 @@ pub(super) struct Tallier {
     /// What it has seen, and has yet to log.
     unlogged: Tally,
     reading: Option<Ticket>,
+    /// What the last read from disk brought. A catch-up admits a little of it at a time.
+    fetched: VecDeque<Record>,
     hole: Option<Hole>,
 }
 
@@ -95,6 +99,7 @@ impl Tallier {
         self.pass_trim(ctx, stream);
         for _ in 0..MAX_RECORDS {
             let seek = self.seek();
+            while self.fetched.pop_front_if(|it| it.first_index() < seek.from).is_some() {}
             if seek.after >= admitted(ctx, stream)
                 || self.reading.is_some()
                 || self.unlogged.shards.len() >= MAX_ROWS
@@ -102,8 +107,12 @@ impl Tallier {
                 return;
             }
             // A query would count as a reader, and have the store keep more of the stream in memory.
-            let cached =
-                ctx.store.cached(stream, seek.from).map(|record| Answer::Records(vec![record.clone()]));
+            let fetched = self.fetched.front().filter(|it| it.first_index() == seek.from && !it.is_gap());
+            let cached = ctx
+                .store
+                .cached(stream, seek.from)
+                .or(fetched)
+                .map(|record| Answer::Records(vec![record.clone()]));
             let want = Want::Records { until: Index::MAX };
             let query = Query { stream, seek, want, max_bytes: MAX_READ_BYTES, last_epoch: None };
             match cached.map_or_else(|| ctx.find(query, ReadWaiter::Tallier(stream)), Ok) {
@@ -132,6 +141,9 @@ impl Tallier {
         }
         let seek = self.seek();
         self.reading = None;
+        if let Answer::Records(records) = &answer {
+            self.fetched = records.clone().into();
+        }
         self.take(ctx, stream, answer);
         if self.seek() != seek {
             self.advance(ctx, stream);
