@@ -133,9 +133,8 @@ fn bytes_sent_with_thirty_tails(seed: u64) -> Vec<u64> {
 }
 
 #[test]
-#[ignore = "open bug: BUG-2042"]
-#[should_panic(expected = "the replays took")]
-fn open_bug_replays_take_what_appends_leave_of_a_link() {
+#[ignore = "long; .ci/run runs it"]
+fn replays_take_what_appends_leave_of_a_link() {
     const ENTRIES: usize = 5000;
     let limits = Limits { node_bytes_per_s: Some(20 * MB), ..Limits::default() };
     let mut world = world_with(&[3], 1, limits);

@@ -139,9 +139,8 @@ fn a_backlog_takes_half_of_a_slow_disk() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-2040"]
-#[should_panic(expected = "append p99 doubled")]
-fn open_bug_a_backlog_on_quiet_links_less_than_doubles_append_p99() {
+#[ignore = "long; .ci/run runs it"]
+fn a_backlog_on_quiet_links_less_than_doubles_append_p99() {
     assert_spares_appends(through_links(0));
 }
 
