@@ -56,6 +56,7 @@ impl Engine {
             }
             self.server.advance(round_began);
             self.shared.version.store(self.server.version(), Ordering::Relaxed);
+            self.server.overdrawn_readers().for_each(|it| self.shared.read_pace.pause(Instant::now(), it));
             if let Some(ending) = self.send_outputs().await {
                 return Some(ending);
             }

@@ -32,6 +32,13 @@ impl ReadPace {
         self.take(Instant::now(), principal, cost)
     }
 
+    /// Empties a principal's bucket, and keeps it empty for a moment.
+    pub fn pause(&self, now: Instant, principal: Principal) {
+        let mut buckets = self.0.lock();
+        let full_at = buckets.entry(principal).or_insert(now);
+        *full_at = (now + READ_BURST + READ_PAUSE).max(*full_at);
+    }
+
     fn take(&self, now: Instant, principal: Principal, cost: Duration) -> Duration {
         let mut buckets = self.0.lock();
         let full_at = buckets.entry(principal).or_insert(now);

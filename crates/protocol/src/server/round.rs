@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_storage::Store;
-use sennit_wire::{EpochVector, Response, Time};
+use sennit_wire::{EpochVector, Principal, Response, Time};
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::RemoteRegions;
@@ -238,6 +238,11 @@ impl Server {
     /// Whether the heads are gathering appends for the next interval.
     pub fn is_batching(&self) -> bool {
         self.ctx.flow.interval.is_batching()
+    }
+
+    /// The principals whose new reads could only join a long queue, and so are best left in their sockets.
+    pub fn overdrawn_readers(&self) -> impl Iterator<Item = Principal> {
+        self.reads.overdrawn()
     }
 
     /// The least [urgency](crate::Input::urgency) of an input that needs a round before [`Self::wake_at`].

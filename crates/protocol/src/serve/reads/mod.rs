@@ -89,6 +89,10 @@ impl ReadService {
         self.slots.appenders.record(now, principal);
     }
 
+    pub fn overdrawn(&self) -> impl Iterator<Item = Principal> {
+        self.slots.overdrawn()
+    }
+
     pub fn cancel(&mut self, from: ConnectionId, lane: Lane, cursor: u64) {
         for (_, queue) in self.queues.iter_mut().filter(|(stream, _)| stream.lane == lane) {
             queue.remove((from, cursor));

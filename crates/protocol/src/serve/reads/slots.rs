@@ -103,6 +103,13 @@ impl ReadSlots {
         queue.is_some_and(|queue| queue.len() >= MAX_UNAFFORDABLE_READS) && !self.is_allowed(principal)
     }
 
+    /// The principals that are half way to that.
+    pub fn overdrawn(&self) -> impl Iterator<Item = Principal> {
+        let queues = self.pools[ReadClass::Memory as usize].queued.iter();
+        let long = queues.filter(|(_, queue)| queue.len() >= MAX_UNAFFORDABLE_READS / 2);
+        long.map(|(principal, _)| *principal).filter(|principal| !self.is_allowed(*principal))
+    }
+
     /// Reads that wait for their allowance go on in a round that comes anyway.
     pub fn wants_round(&self) -> bool {
         self.pools[ReadClass::Memory as usize].queued.keys().any(|principal| self.is_allowed(*principal))
