@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use sennit_wire::{Origin, Time};
 
+use super::shared_credit::{Claim, NODE_CREDIT_BYTES, OWN_BYTES};
 use crate::context::{NodeContext, Relays};
 use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
 use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
@@ -31,12 +32,6 @@ const LIVE_BYTES: u64 = 4 << 20;
 const MAX_IDLE_BYTES: u64 = 768 << 10;
 
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
-
-/// Any session may have this much, which is 400 MB a second over a round trip of 150 ms.
-const OWN_BYTES: u64 = 64 << 20;
-
-/// Those with backlogs share this besides. One alone can then take 2 GB a second over a round trip of 150 ms.
-pub const NODE_CREDIT_BYTES: u64 = 256 << 20;
 
 /// A burst is timed no more finely than a round, so it multiplies the window by this at most.
 const MAX_GROWTH: u64 = 32;
@@ -62,6 +57,8 @@ pub(super) struct Demand {
     pub feeds: u64,
     /// Whether any of them was over a second behind, or idle.
     pub is_old: bool,
+    /// Whether the source has said of each that it has nothing more.
+    pub is_level: bool,
     /// The longest that any has waited for a record that its source has.
     pub lateness: Duration,
 }
@@ -81,10 +78,6 @@ pub(super) struct Inflow {
     /// None while the window is fixed.
     window_bytes: Option<u64>,
     max_bytes: u64,
-    /// The least window. It is larger for an idle source, whose next load must not wait a round trip for credit.
-    floor_bytes: u64,
-    /// Since when it has had all that its source has.
-    level_since: Time,
     flight: Flight,
     /// The speed of the fastest burst that used up its credit, or zero if there has been none.
     pub link_bytes_per_s: f64,
@@ -170,8 +163,7 @@ impl Inflow {
             held_bytes: 0,
             window_bytes: (region != ctx.setup.origin && !key.is_backfill).then_some(first_bytes),
             max_bytes: OWN_BYTES,
-            floor_bytes: MIN_WINDOW_BYTES,
-            level_since: ctx.now,
+
             flight: Flight::new(ctx.now, first_bytes),
             link_bytes_per_s: 0.0,
             backlog_bytes: 0,
@@ -198,7 +190,14 @@ impl Inflow {
     }
 
     pub fn window_bytes(&self) -> u64 {
-        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(self.floor_bytes, self.max_bytes))
+        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.min(self.max_bytes))
+    }
+
+    pub fn claim(&self) -> Claim {
+        Claim {
+            granted_bytes: self.allowed.saturating_sub(self.received) + self.held_bytes,
+            wanted_bytes: self.window_bytes.filter(|_| self.backlog_bytes > 0).unwrap_or(0),
+        }
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -263,7 +262,7 @@ impl Inflow {
             ((bytes_per_s * horizon.as_secs_f64()) as u64).min(self.flight.bytes.saturating_mul(MAX_GROWTH));
         let least = if self.flight.was_blocked { MIN_WINDOW_BYTES } else { self.window_bytes() };
         let awaits_disk = self.held_bytes > FIXED_WINDOW_BYTES.max(self.window_bytes() / 2);
-        let most = if awaits_disk { self.window_bytes() } else { self.max_bytes };
+        let most = if awaits_disk { self.window_bytes() } else { OWN_BYTES + NODE_CREDIT_BYTES };
         fitting.clamp(least, most)
     }
 
@@ -277,23 +276,18 @@ impl Inflow {
         }
     }
 
-    /// `max_bytes` is its share of [`NODE_CREDIT_BYTES`].
+    /// `max_bytes` bounds its window until the next tick.
     pub fn tick(&mut self, ctx: &mut NodeContext, key: SessionKey, max_bytes: u64, is_due: bool) {
         let (bytes, since) = std::mem::replace(&mut self.unmeasured, (0, ctx.now));
         let memory = SMOOTHING.as_secs_f64();
         self.bytes_per_s =
             (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
-        self.max_bytes = max_bytes + OWN_BYTES;
-        let is_level = self.backlog_bytes == 0 && self.demand.lateness.is_zero() && !self.is_silent(ctx.now);
-        if !is_level || !ctx.known.regions.is_stable(ctx.now, self.region) {
-            self.level_since = ctx.now;
+        self.max_bytes = max_bytes;
+        // An idle source's next load must not wait a round trip for credit.
+        if self.demand.is_level {
+            let idle_bytes = share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES);
+            self.window_bytes = self.window_bytes.map(|it| it.max(idle_bytes));
         }
-        let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT;
-        self.floor_bytes = if is_settled {
-            share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES)
-        } else {
-            MIN_WINDOW_BYTES
-        };
         let has_new_rate =
             self.rate(ctx, key).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 32;
         if is_due || self.allowed == 0 || (self.backlog_bytes() > 0 && has_new_rate) {

@@ -29,6 +29,7 @@ mod refill;
 mod sender;
 mod senders;
 mod sessions;
+mod shared_credit;
 mod slow_paths;
 mod source_log;
 mod sources;
@@ -36,7 +37,7 @@ mod tombstones;
 
 pub(crate) use self::accepted_damage::AcceptedDamage;
 pub(crate) use self::handover::Handovers;
-pub use self::inflow::NODE_CREDIT_BYTES;
 pub(crate) use self::inputs::ShippingInputs;
 pub(crate) use self::mirrors::Mirrors;
 pub(crate) use self::senders::MirrorSenders;
+pub use self::shared_credit::NODE_CREDIT_BYTES;

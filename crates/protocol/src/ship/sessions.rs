@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::NodeId;
 
-use super::inflow::{Demand, Inflow, NODE_CREDIT_BYTES, THIN_BYTES_PER_S};
+use super::inflow::{Demand, Inflow, THIN_BYTES_PER_S};
 use super::receiver::MirrorReceiver;
+use super::shared_credit::max_windows;
 use super::slow_paths::SlowPaths;
 use super::sources::is_old;
 use crate::context::NodeContext;
@@ -38,12 +39,11 @@ impl Sessions {
         let steady: f64 = self.inflows.values().map(|it| it.bytes_per_s).sum();
         ctx.flow.scheduler.is_link_thin = fastest > 0.0 && fastest.max(steady) < THIN_BYTES_PER_S;
         let backlogs = self.inflows.values().map(Inflow::backlog_bytes);
-        let all_bytes = backlogs.fold(0, u64::saturating_add);
-        ctx.flow.scheduler.inbound_backlog_bytes = all_bytes;
-        for (key, inflow) in &mut self.inflows {
-            let share = inflow.backlog_bytes() as f64 / all_bytes.max(1) as f64;
+        ctx.flow.scheduler.inbound_backlog_bytes = backlogs.fold(0, u64::saturating_add);
+        let claims = Vec::from_iter(self.inflows.values().map(Inflow::claim));
+        for ((key, inflow), max_bytes) in self.inflows.iter_mut().zip(max_windows(&claims)) {
             let is_due = ctx.is_period_start(PULL_INTERVAL) || self.opened.contains(&key.node);
-            inflow.tick(ctx, *key, (NODE_CREDIT_BYTES as f64 * share) as u64, is_due);
+            inflow.tick(ctx, *key, max_bytes, is_due);
         }
         self.opened.clear();
         self.slow_paths.tick(ctx, &self.inflows);
@@ -103,6 +103,7 @@ fn demand_of(ctx: &NodeContext, feeds: &[&mut MirrorReceiver]) -> Demand {
     Demand {
         feeds: feeds.len() as u64,
         is_old: feeds.iter().any(|it| is_old(ctx, it.feed.stream)),
+        is_level: feeds.iter().all(|it| it.is_up_to_date(ctx.now)),
         lateness: feeds.iter().map(|it| it.lateness(ctx.now)).max().unwrap_or_default(),
     }
 }
