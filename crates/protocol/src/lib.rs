@@ -47,6 +47,7 @@ macro_rules! reached {
     };
 }
 
+macro_rules! k { ($n:ident, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", stringify!($n))).map_or($d as f64, |it| it.parse().unwrap())); *V }}; } //TMP
 mod config;
 mod context;
 mod control;

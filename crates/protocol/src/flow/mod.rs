@@ -13,6 +13,7 @@
 mod copy_window;
 mod interval;
 mod pacer;
+mod rate;
 mod shared_sync;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ use self::copy_window::CopyWindow;
 pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
+pub(crate) use self::rate::Rate;
 use crate::messages::Timing;
 use crate::timeouts::{COMPACTION_HOLD, QUEUE_REPORT_TIMEOUT};
 
@@ -45,12 +47,13 @@ pub(crate) struct Scheduler {
     disk: DelayFilter,
     /// Paces what this node sends.
     egress: Pacer,
-    /// Paces what other regions send it. Nodes of its own region see its queues for themselves.
+    /// Paces what other nodes send it.
     ingress: Pacer,
     /// Paces compaction, which uses no link, and so has a rate of its own.
     compaction: Pacer,
     compaction_bucket: TokenBucket,
     compacted_bytes: u64,
+    foreground_bytes: (u64, u64),
     /// What backlogs have sent and received in this tick.
     catch_up_bytes: u64,
     catching_up_until: Time,
@@ -71,7 +74,7 @@ pub(crate) struct Scheduler {
 struct Path {
     inbound: DelayFilter,
     /// The peer's latest echo, and when it came.
-    outbound: (Duration, Time),
+    outbound: Option<(Duration, Time)>,
 }
 
 #[derive(Default)]
@@ -83,18 +86,26 @@ struct Share {
 }
 
 impl Scheduler {
+    pub fn show(&self) -> String { format!("in {} out {} thin {}", self.ingress.show(), self.egress.show(), self.is_link_thin as u8 + 2 * self.is_overrun() as u8) } //TMP
+    /// Takes all that classes 2 and 3 have ever sent, and all that this region's own records have brought.
+    pub fn record_foreground(&mut self, sent_bytes: u64, received_bytes: u64) {
+        let before = std::mem::replace(&mut self.foreground_bytes, (sent_bytes, received_bytes));
+        self.egress.foreground.record(sent_bytes.saturating_sub(before.0));
+        self.ingress.foreground.record(received_bytes.saturating_sub(before.1));
+    }
+
     pub fn timing_for(&self, now: Time, to: NodeId, is_append_path: bool) -> Timing {
         let inbound = self.paths.get(&to).and_then(|path| path.inbound.standing(now));
-        let echo = inbound.unwrap_or(self.ingress.delay);
+        
         Timing {
             sent_us: if is_append_path { now.0 / 1000 + 1 } else { 0 },
-            echo_us: echo.as_micros().try_into().unwrap_or(u32::MAX),
+            echo_us: inbound.map_or(0, |echo| (echo.as_micros() + 1).try_into().unwrap_or(u32::MAX)),
         }
     }
 
     pub fn handle_timing(&mut self, now: Time, from: NodeId, Timing { sent_us, echo_us }: Timing) {
         let path = self.paths.entry(from).or_default();
-        path.outbound = (Duration::from_micros(echo_us.into()), now);
+        path.outbound = echo_us.checked_sub(1).map(|us| (Duration::from_micros(us.into()), now));
         if sent_us != 0 {
             path.inbound.record(((now.0 / 1000) as i64).saturating_sub_unsigned(sent_us));
         }
@@ -117,16 +128,14 @@ impl Scheduler {
 
     pub fn tick(&mut self, now: Time) {
         self.disk.tick(now);
-        let (mut inbound, mut outbound) = (Duration::ZERO, Duration::ZERO);
-        for path in self.paths.values_mut() {
-            path.inbound.tick(now);
-            inbound = inbound.max(path.inbound.standing(now).unwrap_or_default());
-            if now - path.outbound.1 < QUEUE_REPORT_TIMEOUT {
-                outbound = outbound.max(path.outbound.0);
-            }
-        }
+        self.paths.values_mut().for_each(|path| path.inbound.tick(now));
+        // A queue at this node delays every path. One that delays only some is the peers' to answer.
+        let inbound = self.paths.values().filter_map(|path| path.inbound.standing(now)).min();
+        let echoes = self.paths.values().filter_map(|path| path.outbound);
+        let outbound = echoes.filter(|(_, at)| now - *at < QUEUE_REPORT_TIMEOUT).map(|(echo, _)| echo).min();
         self.ingress.tick(now, inbound);
-        self.compaction.tick(now, inbound.max(self.disk_delay(now)));
+        if k!(FIXIN, 0) > 0.0 { self.ingress.bytes_per_s = (k!(FIXIN, 0) * 1e6) as u64; } //TMP
+        self.compaction.tick(now, inbound.max(Some(self.disk_delay(now))));
         if self.catch_up_bytes >= FAST_CATCH_UP_BYTES {
             self.catching_up_until = now + COMPACTION_HOLD;
         }
@@ -155,7 +164,7 @@ impl Scheduler {
 
     /// How far apart chance alone may put two messages that were sent here together.
     pub fn inbound_spread(&self) -> Duration {
-        8 * self.ingress.jitter
+        self.ingress.jitter.mul_f64(k!(SPREAD, 8))
     }
 
     /// Whether appends leave little of a thin link.
@@ -171,7 +180,7 @@ impl Scheduler {
     /// server wakes when it may.
     pub fn may_compact(&mut self, now: Time, total_bytes: u64) -> bool {
         let bytes = total_bytes - std::mem::replace(&mut self.compacted_bytes, total_bytes);
-        self.compaction.record(bytes);
+        self.compaction.used.record(bytes);
         self.compaction_bucket.spend(bytes);
         let ready_at = self.compaction_bucket.ready_at(now, self.compaction.bytes_per_s);
         self.has_come(now, ready_at)
@@ -200,7 +209,7 @@ impl Scheduler {
 
     pub fn record_sent(&mut self, kind: Background, bytes: u64) {
         self.shares[kind as usize].bucket.spend(bytes);
-        self.egress.record(bytes);
+        self.egress.used.record(bytes);
         if kind == Background::CatchUp {
             self.catch_up_bytes += bytes;
         }
@@ -219,12 +228,15 @@ impl Scheduler {
         self.wake_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn record_received_backlog(&mut self, bytes: u64) {
-        self.ingress.record(bytes);
-        self.catch_up_bytes += bytes;
+    pub fn record_received_copies(&mut self, live_bytes: u64, paced_bytes: u64) {
+        self.ingress.foreground.record(live_bytes);
+        self.ingress.used.record(paced_bytes);
+        if self.inbound_backlog_bytes > 0 {
+            self.catch_up_bytes = self.catch_up_bytes.saturating_add(paced_bytes);
+        }
     }
 
-    /// The rate to grant a source in another region that has so much still to send. Shares are in
+    /// The rate to grant a source that has so much still to send. Shares are in
     /// proportion to backlogs, so that lanes go through the epochs together.
     pub fn grant(&self, backlog_bytes: u64) -> u64 {
         let own = u128::from(backlog_bytes) + 1;

@@ -2,22 +2,23 @@
 //!
 //! Signal: a queue in front of class 2 that stands above the target. The target rises with the jitter, which is the mean
 //!         fall from one reading to the next. A growing queue adds nothing to that, so it is measured at any load.
-//! Action: class 4 starts at full speed. What it was delivering when a queue formed is the bandwidth that the foreground
-//!         leaves, as in BBR, and it is cut to a little under that. It then returns to that limit, lingers there,
+//! Action: class 4 speeds up freely until a queue forms. All that the node was then carrying is its bandwidth, as in BBR, and
+//!         class 4 is cut to a little under what the foreground leaves of that. It then returns to that limit, lingers there,
 //!         and leaves it ever faster, as in CUBIC (RFC 9438).
 //! Gauges: `sennit_background_*`.
 //!
-//! See journal/290.
+//! See journal/380.
 
 use std::time::Duration;
 
 use sennit_wire::Time;
 
+use super::Rate;
 use crate::timeouts::{BASE_DELAY_PERIOD, DELAY_READING_TIMEOUT};
 
-const MIN_TARGET: Duration = Duration::from_millis(2);
+const MIN_TARGET: Duration = Duration::from_millis(1);
 /// A queue counts once it has been so many times the jitter above [`MIN_TARGET`] for so many ticks.
-const STANDING: [(u32, usize); 2] = [(32, 2), (12, READINGS)];
+const STANDING: [(u32, usize); 2] = [(16, 1), (8, READINGS)];
 const READINGS: usize = 5;
 /// About how many readings the jitter is averaged over.
 const JITTER_READINGS: u32 = 32;
@@ -27,19 +28,25 @@ const MAX_FALL: Duration = Duration::from_millis(10);
 const OVERRUN_DELAY: Duration = Duration::from_millis(5);
 /// Repair must end, however busy the node is.
 const MIN_BYTES_PER_S: u64 = 1 << 20;
-const FULL_BYTES_PER_S: u64 = 4 << 30;
+/// Until there is a queue, the rate is this, or so many times what is used.
+const FIRST_BYTES_PER_S: u64 = 128 << 20;
+const FIRST_HEADROOM: f64 = 4.0;
+/// From then on it stays nearer, so that it cannot run away while a distant sender has yet to obey it.
+const HEADROOM: f64 = 1.25;
 const UNUSED_BYTES_PER_S: f64 = 4096.0;
 /// The share of the limit that a cut takes away, and how long it takes to regain.
 const CUT: f64 = 0.2;
 const RECOVERY: Duration = Duration::from_millis(600);
-/// A queue that stays is given this long to answer each cut.
+/// A cut takes as much more as would drain the queue in this time. It must be well over a distant sender's round trip.
+const DRAIN: Duration = Duration::from_millis(500);
+/// A queue that has not shrunk in this time lowers the limit by this factor.
 const CUT_INTERVAL: Duration = Duration::from_millis(100);
-/// A queue that has stood for this long was no chance.
-const LONG_QUEUE: Duration = Duration::from_millis(240);
+const LIMIT_DECAY: f64 = 0.97;
 /// For each tick.
 const PEAK_DECAY: f64 = 0.98;
-/// About how far back the measured rate looks.
+/// About how far back the measured rates of class 4 and of the foreground look.
 const SMOOTHING: Duration = Duration::from_millis(60);
+const FOREGROUND_SMOOTHING: Duration = Duration::from_millis(200);
 
 /// A bucket holds enough for a timer to be this late, and for one message.
 const BURST: Duration = Duration::from_millis(3);
@@ -55,156 +62,140 @@ pub(super) struct Pacer {
     /// The standing queue at the last tick. It is zero if that was within the target.
     pub delay: Duration,
     pub jitter: Duration,
+    /// How many readings that is the mean of.
+    jitter_readings: u32,
     /// The last readings, the newest first.
     readings: [Duration; READINGS],
-    used_bytes_per_s: f64,
+    pub used: Rate,
+    pub foreground: Rate,
+    /// The most that class 4 has lately used, since that dips whenever a feed waits for credit.
     peak_bytes_per_s: f64,
-    /// Since the last tick.
-    bytes: u64,
-    ticked: Time,
     limit: Option<Limit>,
-    busy: Busy,
-    /// When it last cut for the present queue, and how long that was.
-    queue: Option<(Time, Duration)>,
 }
 
-/// The time since a reading was last within the target. A sender fills buffers at first and then waits for them, so only its
-/// mean rate over all that time is what the link delivered.
-#[derive(Default)]
-struct Busy {
-    since: Time,
-    bytes: f64,
-}
-
-impl Busy {
-    fn bytes_per_s(&self, now: Time) -> f64 {
-        self.bytes / (now - self.since).max(SMOOTHING).as_secs_f64()
-    }
-}
-
-/// What class 4 was using when there was last a queue.
+/// What the node was carrying when a queue last formed.
 #[derive(Clone, Copy)]
 struct Limit {
-    bytes_per_s: f64,
-    at: Time,
-    /// The queue was long, or the one before formed at about the same rate. Any other may have been chance, and is soon forgotten.
-    is_confirmed: bool,
+    used_bytes_per_s: f64,
+    foreground_bytes_per_s: f64,
+    /// When it was set or lowered, and how long the queue was then.
+    set_at: Time,
+    delay: Duration,
+    /// When there was last a queue, and the longest that it has been.
+    queued_at: Time,
+    longest: Duration,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
         Self {
-            bytes_per_s: FULL_BYTES_PER_S,
+            bytes_per_s: FIRST_BYTES_PER_S,
             delay: Duration::ZERO,
             jitter: Duration::ZERO,
+            jitter_readings: 0,
             readings: Default::default(),
-            used_bytes_per_s: 0.0,
+            used: Rate::default(),
+            foreground: Rate::default(),
             peak_bytes_per_s: 0.0,
-            bytes: 0,
-            ticked: Time::default(),
             limit: None,
-            busy: Busy::default(),
-            queue: None,
         }
     }
 }
 
 impl Pacer {
-    pub fn record(&mut self, bytes: u64) {
-        self.bytes = self.bytes.saturating_add(bytes);
-    }
-
+    pub fn show(&self) -> String { format!("{:.1} {:.1} {:.1} {:.1} {:.1} {:.2}", self.bytes_per_s as f64 / 1e6, self.used.bytes_per_s / 1e6, self.foreground.bytes_per_s / 1e6, self.readings[0].as_secs_f64() * 1e3, self.delay.as_secs_f64() * 1e3, self.jitter.as_secs_f64() * 1e3) } //TMP
     /// Whether there is a long queue though class 4 is near its least rate, which the link may therefore have no room for.
     /// On a link that is known to be thin, one reading is enough. On any other, that would take jitter for a queue.
     pub fn is_overrun(&self, is_link_thin: bool) -> bool {
         let has_queue = match is_link_thin {
-            true => self.readings.iter().any(|reading| *reading > OVERRUN_DELAY),
-            false => self.delay > OVERRUN_DELAY && self.is_near_least(),
+            true => self.readings.iter().any(|reading| *reading > OVERRUN_DELAY.mul_f64(k!(OVR, 1))),
+            false => self.delay > OVERRUN_DELAY.mul_f64(k!(OVR, 1)) && self.is_near_least(),
         };
-        has_queue && self.used_bytes_per_s < 4.0 * MIN_BYTES_PER_S as f64
+        has_queue && self.used.bytes_per_s < 4.0 * MIN_BYTES_PER_S as f64
     }
 
     pub fn is_near_least(&self) -> bool {
         self.bytes_per_s < 4 * MIN_BYTES_PER_S
     }
 
-    pub fn tick(&mut self, now: Time, reading: Duration) {
-        let (elapsed, memory) = ((now - self.ticked).as_secs_f64(), SMOOTHING.as_secs_f64());
-        self.used_bytes_per_s = (self.used_bytes_per_s * memory + self.bytes as f64) / (memory + elapsed);
-        self.busy.bytes += self.bytes as f64;
-        (self.ticked, self.bytes) = (now, 0);
-
-        self.peak_bytes_per_s = self.used_bytes_per_s.max(self.peak_bytes_per_s * PEAK_DECAY);
-
+    /// There is no reading if there has been too little traffic to tell.
+    pub fn tick(&mut self, now: Time, reading: Option<Duration>) {
+        let latest_bytes_per_s = self.used.tick(now, SMOOTHING);
+        self.foreground.tick(now, FOREGROUND_SMOOTHING);
+        self.peak_bytes_per_s = if k!(PK, 1) > 0.0 { latest_bytes_per_s } else { self.used.bytes_per_s }.max(self.peak_bytes_per_s * PEAK_DECAY);
         self.record_reading(reading);
         if self.delay.is_zero() {
-            self.end_queue(now);
-            self.recover(now);
-        } else {
-            self.cut(now);
+            self.forget_limit_if_stale(now);
+        } else if self.used.bytes_per_s >= MIN_BYTES_PER_S as f64 / 2.0 {
+            // A queue that class 4 had no part in says nothing of the rate that it could have.
+            self.record_queue(now, latest_bytes_per_s);
         }
+        self.bytes_per_s = ((MIN_BYTES_PER_S as f64 * k!(MIN, 1)) as u64).max(self.allowed_bytes_per_s(now) as u64);
+        if k!(OFF, 0) > 0.0 { self.bytes_per_s = 4 << 30; } //TMP
     }
 
-    fn record_reading(&mut self, reading: Duration) {
-        let fall = self.readings[0].saturating_sub(reading).min(MAX_FALL);
-        self.jitter = (self.jitter * (JITTER_READINGS - 1) + fall) / JITTER_READINGS;
+    fn record_reading(&mut self, reading: Option<Duration>) {
+        // One reading may last for several ticks.
+        let is_new = reading.is_some_and(|it| it.is_zero() || it != self.readings[0]);
+        let reading = reading.unwrap_or_default();
+        if is_new && self.delay <= 3 * MAX_FALL {
+            let fall = self.readings[0].saturating_sub(reading).min(MAX_FALL);
+            self.jitter_readings = JITTER_READINGS.min(self.jitter_readings + 1);
+            self.jitter = (self.jitter * (self.jitter_readings - 1) + fall) / self.jitter_readings;
+        }
         self.readings.rotate_right(1);
         self.readings[0] = reading;
         self.delay = Duration::ZERO;
         for (factor, ticks) in STANDING {
             let lowest = self.readings[..ticks].iter().copied().fold(reading, Duration::min);
-            if lowest > MIN_TARGET + factor * self.jitter {
+            if lowest > MIN_TARGET.mul_f64(k!(TGT, 1)) + factor * self.jitter.mul_f64(k!(F, 1)) {
                 self.delay = self.delay.max(lowest);
             }
         }
     }
 
-    fn cut(&mut self, now: Time) {
-        let is_draining =
-            self.queue.is_some_and(|(at, delay)| now - at < CUT_INTERVAL || self.delay < delay * 3 / 4);
-        // A queue that class 4 had no part in says nothing of the rate that it could have.
-        if is_draining || self.used_bytes_per_s < MIN_BYTES_PER_S as f64 / 2.0 {
-            return;
-        }
+    fn record_queue(&mut self, now: Time, latest_bytes_per_s: f64) {
         reached!("background work gave way to a queue");
-        // What is used dips whenever a feed waits for credit, so the first cut is from its peak.
-        let delivered = if self.queue.is_some() { self.used_bytes_per_s } else { self.peak_bytes_per_s };
-        let bytes_per_s = delivered.min(self.bytes_per_s as f64);
-        let is_confirmed = self.limit.is_some_and(|last| match self.queue {
-            Some(_) => last.is_confirmed,
-            None => (0.7..1.6).contains(&(bytes_per_s / last.bytes_per_s)),
-        });
-        self.limit = Some(Limit { bytes_per_s, at: now, is_confirmed });
-        self.queue = Some((now, self.delay));
-        let least = (self.busy.bytes_per_s(now) / 2.0).min(bytes_per_s);
-        self.bytes_per_s = MIN_BYTES_PER_S.max((bytes_per_s * (1.0 - CUT)).max(least) as u64);
-    }
-
-    fn end_queue(&mut self, now: Time) {
-        if self.readings[0] > MIN_TARGET + 4 * self.jitter {
+        let Some(limit) = self.limit.as_mut().filter(|it| now - it.queued_at <= CUT_INTERVAL) else {
+            // Work that something else holds back has not shown that there is less room than before.
+            let known_bytes_per_s = self.limit.map_or(0.0, |it| it.used_bytes_per_s) * k!(KEEP, 1);
+            self.limit = Some(Limit {
+                used_bytes_per_s: self.peak_bytes_per_s.max(known_bytes_per_s).min(self.bytes_per_s as f64),
+                foreground_bytes_per_s: self.foreground.bytes_per_s,
+                set_at: now,
+                delay: self.delay,
+                longest: self.delay,
+                queued_at: now,
+            });
             return;
-        }
-        if self.queue.is_some() && now - self.busy.since >= LONG_QUEUE {
-            self.limit = Some(Limit { bytes_per_s: self.busy.bytes_per_s(now), at: now, is_confirmed: true });
-            self.bytes_per_s = MIN_BYTES_PER_S.max((self.busy.bytes_per_s(now) * (1.0 - CUT)) as u64);
-        }
-        (self.queue, self.busy) = (None, Busy { since: now, bytes: 0.0 });
-    }
-
-    fn recover(&mut self, now: Time) {
-        let Some(limit) = self.limit else { return };
-        let calm = (now - limit.at).div_duration_f64(RECOVERY);
-        if calm >= 2.0 && self.used_bytes_per_s < UNUSED_BYTES_PER_S {
-            (self.limit, self.bytes_per_s) = (None, FULL_BYTES_PER_S);
-            return;
-        }
-        let (share, headroom) = match limit.is_confirmed {
-            true => (1.0 + CUT * (calm - 1.0).powi(3), 2.0),
-            false => ((1.0 - CUT) * (8.0 * calm * calm).min(32.0).exp2(), 8.0),
         };
-        // A rate that stays near what is used cannot run away while a distant sender has yet to obey it.
-        let bytes_per_s = (limit.bytes_per_s * share).min(headroom * self.peak_bytes_per_s);
-        self.bytes_per_s = self.bytes_per_s.max(bytes_per_s as u64);
+        (limit.queued_at, limit.longest) = (now, limit.longest.max(self.delay));
+        if now - limit.set_at < CUT_INTERVAL {
+            return;
+        }
+        if self.delay > limit.delay - MAX_FALL.min(limit.delay / 4) {
+            // A sender fills buffers at first, faster than its link.
+            let most = HEADROOM * self.used.bytes_per_s.max(latest_bytes_per_s);
+            limit.used_bytes_per_s = (limit.used_bytes_per_s * LIMIT_DECAY).min(most * k!(MOST, 1));
+        }
+        (limit.set_at, limit.delay) = (now, self.delay);
+    }
+
+    /// A limit goes once the work has ended, or its queue has turned out to be jitter.
+    fn forget_limit_if_stale(&mut self, now: Time) {
+        let is_unused = self.used.bytes_per_s < UNUSED_BYTES_PER_S;
+        self.limit.take_if(|it| (is_unused && now - it.queued_at >= 2 * RECOVERY) || it.longest < self.jitter.mul_f64(k!(UNDO, 16)));
+    }
+
+    fn allowed_bytes_per_s(&self, now: Time) -> f64 {
+        let Some(limit) = self.limit else {
+            return (FIRST_HEADROOM * self.peak_bytes_per_s).max(FIRST_BYTES_PER_S as f64 * k!(FIRST, 1));
+        };
+        let spare = limit.used_bytes_per_s + (limit.foreground_bytes_per_s - self.foreground.bytes_per_s) * k!(FG, 1);
+        let calm = (now - limit.queued_at).div_duration_f64(RECOVERY.mul_f64(k!(REC, 1)));
+        let share = 1.0 + CUT * k!(CUT, 1) * (calm - 1.0).powi(3) - self.delay.div_duration_f64(DRAIN.mul_f64(k!(DRAIN, 1)));
+        let probe = limit.used_bytes_per_s * (share - 1.0);
+        (spare + probe).min(spare.max(HEADROOM * k!(HEAD, 1) * self.peak_bytes_per_s))
     }
 }
 
@@ -311,8 +302,8 @@ mod tests {
             let bytes = f64::min(queue_bytes, bytes_per_s * TICK_S);
             queue_bytes -= bytes;
             let delay = Duration::from_secs_f64(queue_bytes / bytes_per_s);
-            pacer.record(bytes as u64);
-            pacer.tick(Time(tick * 20_000_000), delay);
+            pacer.used.record(bytes as u64);
+            pacer.tick(Time(tick * 20_000_000), Some(delay));
             if tick > 100 {
                 (carried_bytes, longest) = (carried_bytes + bytes, longest.max(delay));
             }
@@ -326,16 +317,14 @@ mod tests {
         for tick in 1..=500 {
             // Exponential with a mean of 1.5 ms, much as on busy VMs. Class 4 begins after two seconds.
             let delay = Duration::from_secs_f64(-0.0015 * (1.0 - random.f64()).ln());
-            pacer.record(if tick > 100 { pacer.bytes_per_s.min(200 << 20) / 50 } else { 0 });
-            pacer.tick(Time(tick * 20_000_000), delay);
+            pacer.used.record(if tick > 100 { pacer.bytes_per_s.min(200 << 20) / 50 } else { 0 });
+            pacer.tick(Time(tick * 20_000_000), Some(delay));
         }
         assert!(pacer.bytes_per_s > 100 << 20, "{}", pacer.bytes_per_s);
     }
 
     #[test]
-    #[ignore = "open bug: BUG-2042"]
-    #[should_panic(expected = "30000000, 0: ")]
-    fn open_bug_the_pacer_fills_most_of_a_link_and_keeps_its_queue_short() {
+    fn the_pacer_fills_most_of_a_link_and_keeps_its_queue_short() {
         for (bytes_per_s, lag_ticks, max_ms) in [(30e6, 0, 5), (1e9, 0, 5), (30e6, 8, 30), (200e6, 8, 30)] {
             let (share, longest) = fill_link(bytes_per_s, lag_ticks);
             assert!(
@@ -346,11 +335,9 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "open bug: BUG-2042"]
-    #[should_panic(expected = "30000000, 0: ")]
-    fn open_bug_a_pacer_that_has_seen_the_most_noise_still_gives_way_to_a_queue() {
+    fn a_pacer_that_has_seen_the_most_noise_still_gives_way_to_a_queue() {
         for (bytes_per_s, lag_ticks) in [(30e6, 0), (1e9, 0), (30e6, 8), (200e6, 8)] {
-            let noisy = Pacer { jitter: MAX_FALL / 8, ..Pacer::default() };
+            let noisy = Pacer { jitter: MAX_FALL / 8, jitter_readings: JITTER_READINGS, ..Pacer::default() };
             let (share, longest) = fill_link_with(noisy, bytes_per_s, lag_ticks);
             assert!(
                 share > 0.8 && longest.as_millis() <= 80,

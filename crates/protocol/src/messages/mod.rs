@@ -228,6 +228,6 @@ impl Message {
 pub(crate) struct Timing {
     /// By the sender's clock, or zero if the message is not on the path of an append.
     pub sent_us: u64,
-    /// How long the receiver's class 2 messages queue on their way to the sender's disk.
+    /// How long the receiver's class 2 messages queue on their way to the sender, plus one. Zero is no reading.
     pub echo_us: u32,
 }

@@ -185,6 +185,9 @@ impl Server {
         let steady = Duration::from_millis(self.began.wall_ms) + (ctx.now - self.began.time);
         self.tick_at = ctx.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         ctx.clocks.ticked_ms = (ctx.clocks.ticked_ms.1, steady.as_millis() as u64);
+        let sent_bytes = ctx.setup.layout.all_lanes().map(|lane| ctx.health.sent_bytes(lane)).sum();
+        let logged_bytes = ctx.setup.layout.all_lanes().map(|lane| ctx.store.grown_bytes(ctx.local(lane))).sum();
+        ctx.flow.scheduler.record_foreground(sent_bytes, logged_bytes);
         ctx.flow.scheduler.tick(ctx.now);
         self.senders.tick(ctx.now);
         self.handovers.tick(ctx.now);

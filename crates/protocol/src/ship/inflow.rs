@@ -16,6 +16,7 @@ use sennit_wire::{Origin, Time};
 
 use super::shared_credit::{Claim, NODE_CREDIT_BYTES, OWN_BYTES};
 use crate::context::{NodeContext, Relays};
+use crate::flow::Rate;
 use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
 use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
 
@@ -48,7 +49,7 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// New credit is worth a message at a quarter of the window, or at this much.
 const GRANT_BYTES: u64 = 1 << 20;
 
-/// About how far back [`Inflow::bytes_per_s`] looks.
+/// About how far back [`Inflow::useful`] looks.
 const SMOOTHING: Duration = Duration::from_millis(300);
 
 /// What a session's feeds have in common, as of the last tick.
@@ -85,9 +86,10 @@ pub(super) struct Inflow {
     backlog_bytes: u64,
     granted_bytes_per_s: u64,
     heard: Time,
-    /// The rate of useful records, and their bytes since it was last computed.
-    pub bytes_per_s: f64,
-    unmeasured: (u64, Time),
+    /// The source has answered pulls since the last tick, so [`Demand::is_level`] is news.
+    is_answered: bool,
+    /// The records that were of use.
+    pub useful: Rate,
 }
 
 /// The use of one grant.
@@ -150,7 +152,7 @@ impl Inflow {
         let first_bytes = if !demand.is_old && ctx.known.regions.is_stable(ctx.now, region) {
             FIXED_WINDOW_BYTES
         } else {
-            share_of(ctx, FIRST_BYTES, demand).max(carried_bytes as u64).min(FIXED_WINDOW_BYTES)
+            share_of(ctx, (FIRST_BYTES as f64 * k!(FIRSTW, 1)) as u64, demand).max(carried_bytes as u64).min(FIXED_WINDOW_BYTES)
         };
         Self {
             region,
@@ -169,8 +171,8 @@ impl Inflow {
             backlog_bytes: 0,
             granted_bytes_per_s: 0,
             heard: ctx.now,
-            bytes_per_s: 0.0,
-            unmeasured: (0, ctx.now),
+            is_answered: false,
+            useful: Rate::default(),
         }
     }
 
@@ -206,15 +208,15 @@ impl Inflow {
 
     /// Whether it is this node, and not the path, that keeps the records from coming faster.
     pub fn is_held_back(&self) -> bool {
-        self.held_bytes > self.window_bytes() / 2 || self.granted_bytes_per_s as f64 <= 2.0 * self.bytes_per_s
+        self.held_bytes > self.window_bytes() / 2 || self.granted_bytes_per_s as f64 <= 2.0 * self.useful.bytes_per_s
     }
 
     pub fn record_answer(&mut self, now: Time) {
-        self.heard = now;
+        (self.heard, self.is_answered) = (now, true);
     }
 
     pub fn record_useful(&mut self, bytes: u64) {
-        self.unmeasured.0 += bytes;
+        self.useful.record(bytes);
         self.held_bytes += bytes;
     }
 
@@ -224,10 +226,8 @@ impl Inflow {
         }
         let bytes = tally.sent - self.received;
         (self.received, self.heard) = (tally.sent, ctx.now);
-        if self.region != ctx.setup.origin {
-            ctx.flow.scheduler.record_received_backlog(tally.paced_bytes);
-            self.backlog_bytes = tally.backlog_bytes;
-        }
+        ctx.flow.scheduler.record_received_copies(bytes.saturating_sub(tally.paced_bytes), tally.paced_bytes);
+        self.backlog_bytes = if key.is_backfill { 0 } else { tally.backlog_bytes };
         let Some(mut window_bytes) = self.window_bytes.filter(|_| bytes > 0) else { return };
         self.flight.record(ctx.now, bytes);
         self.flight.was_blocked |= tally.is_blocked;
@@ -247,19 +247,19 @@ impl Inflow {
     fn resize(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
         let streams = ctx.setup.layout.all_lanes().count() * ctx.remote_origins().count();
         let burst_bytes_per_s = self.flight.burst_bytes_per_s(ctx);
-        let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / 3.0 } else { BURST_TRUST };
+        let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / k!(TRUST3, 3) } else { BURST_TRUST * k!(TRUST, 1) };
         let share = trust * self.demand.feeds as f64 / streams as f64;
         let bytes_per_s = self.flight.bytes_per_s().max(burst_bytes_per_s * share);
         let round_trip = ctx.known.regions.paths.round_trip(key.node);
         // What queues for a cramped link is in front of local entries.
         let is_cramped = ctx.flow.scheduler.is_link_cramped() || self.granted_bytes_per_s == 0;
         let horizon = if is_cramped {
-            round_trip + MAX_SHIPPING_QUEUE / 4
+            round_trip + MAX_SHIPPING_QUEUE.mul_f64(k!(CRAMP, 0.25))
         } else {
             2 * round_trip + MAX_SHIPPING_QUEUE
         };
         let fitting =
-            ((bytes_per_s * horizon.as_secs_f64()) as u64).min(self.flight.bytes.saturating_mul(MAX_GROWTH));
+            ((bytes_per_s * horizon.as_secs_f64()) as u64).min(self.flight.bytes.saturating_mul(MAX_GROWTH * k!(GROW, 1) as u64));
         let least = if self.flight.was_blocked { MIN_WINDOW_BYTES } else { self.window_bytes() };
         let awaits_disk = self.held_bytes > FIXED_WINDOW_BYTES.max(self.window_bytes() / 2);
         let most = if awaits_disk { self.window_bytes() } else { OWN_BYTES + NODE_CREDIT_BYTES };
@@ -267,7 +267,10 @@ impl Inflow {
     }
 
     fn credit(&self) -> u64 {
-        self.received.saturating_add(self.window_bytes()).saturating_sub(self.held_bytes)
+        // Records wait a moment for any disk. If that took from a small window, each grant would need two round trips.
+        let window_bytes = self.window_bytes();
+        let room_bytes = (window_bytes + window_bytes.min(FIXED_WINDOW_BYTES) * k!(ROOM, 1) as u64).min(self.max_bytes).saturating_sub(self.held_bytes);
+        self.received.saturating_add(window_bytes.min(room_bytes))
     }
 
     pub fn extend_credit(&mut self, ctx: &mut NodeContext, key: SessionKey) {
@@ -278,33 +281,32 @@ impl Inflow {
 
     /// `max_bytes` bounds its window until the next tick.
     pub fn tick(&mut self, ctx: &mut NodeContext, key: SessionKey, max_bytes: u64, is_due: bool) {
-        let (bytes, since) = std::mem::replace(&mut self.unmeasured, (0, ctx.now));
-        let memory = SMOOTHING.as_secs_f64();
-        self.bytes_per_s =
-            (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
+        self.useful.tick(ctx.now, SMOOTHING);
         self.max_bytes = max_bytes;
         // An idle source's next load must not wait a round trip for credit.
-        if self.demand.is_level {
-            let idle_bytes = share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES);
-            self.window_bytes = self.window_bytes.map(|it| it.max(idle_bytes));
+        let is_answered = std::mem::take(&mut self.is_answered);
+        let idle_credit = self.received.saturating_add(share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES));
+        if is_answered && self.demand.is_level && idle_credit > self.allowed.max(self.credit()) {
+            self.allowed = idle_credit;
+            return self.grant(ctx, key);
         }
         let has_new_rate =
             self.rate(ctx, key).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 32;
-        if is_due || self.allowed == 0 || (self.backlog_bytes() > 0 && has_new_rate) {
+        if is_due || self.allowed == 0 || ((self.backlog_bytes() > 0 || key.is_backfill) && has_new_rate) {
             self.grant(ctx, key);
         }
     }
 
     fn rate(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
-        if self.region == ctx.setup.origin {
-            u64::MAX
-        } else if ctx.flow.scheduler.is_overrun() && self.demand.is_old && !key.is_backfill {
+        if key.is_backfill {
+            ctx.flow.scheduler.grant(ctx.flow.scheduler.inbound_backlog_bytes)
+        } else if ctx.flow.scheduler.is_overrun() && self.demand.is_old {
             0
         } else {
             // A source may have a backlog a round trip before a grant can answer that.
             let likely_bytes =
                 if self.demand.is_old { 0 } else { ctx.flow.scheduler.inbound_backlog_bytes / 4 };
-            ctx.flow.scheduler.grant(self.backlog_bytes().max(likely_bytes))
+            (ctx.flow.scheduler.grant(self.backlog_bytes().max(likely_bytes)) as f64 * if self.region == ctx.setup.origin { k!(RING, 1) } else { 1.0 }) as u64
         }
     }
 

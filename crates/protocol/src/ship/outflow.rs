@@ -67,6 +67,11 @@ impl Outflow {
         bytes_per_s > 0 && ctx.flow.scheduler.has_come(ctx.now, self.bucket.ready_at(ctx.now, bytes_per_s))
     }
 
+    /// A millisecond's worth at the granted rate.
+    pub fn quantum_bytes(&self) -> u64 {
+        self.grant.backlog_bytes_per_s / 1000
+    }
+
     pub fn record_paced(&mut self, bytes: u64) {
         self.bucket.spend(bytes);
         self.paced_bytes += bytes;

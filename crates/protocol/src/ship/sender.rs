@@ -8,12 +8,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
-use sennit_wire::{Epoch, Index, Origin, Record, Seek, Stream, Time};
+use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Stream, Time};
 
 use super::gap::GapFiller;
 use super::outflow::{MESSAGE_BYTES, Outflow};
 use super::senders::session_of;
-use crate::context::{NodeContext, RangeMap, ReadWaiter, SenderKey};
+use crate::context::{NodeContext, RangeMap, ReadWaiter, SenderKey, Stock};
 use crate::flow::Background;
 use crate::lane::replica::Replica;
 use crate::messages::{FeedKey, FeedStatus, Pull, ShippingMessage};
@@ -274,7 +274,7 @@ impl MirrorSender {
         let (_, FeedKey { stream, is_backfill }) = key;
         let present = Drained::new(ctx, stream);
         let wanted_bytes =
-            (outflow.window_bytes().saturating_sub(THIN_WINDOW_BYTES) / 2).clamp(MESSAGE_BYTES, READ_BYTES);
+            (outflow.window_bytes().saturating_sub(THIN_WINDOW_BYTES * k!(THINW, 1) as u64) / 2).clamp(MESSAGE_BYTES, READ_BYTES);
         if self.reading.is_some()
             || self.is_blocked
             || self
@@ -430,7 +430,7 @@ impl MirrorSender {
             let (first, tip) = (records[0].first_index(), ctx.committed(feed.stream).tip().position.index);
             assert!(first <= tip, "M1: {feed:?} sent {first}, and is committed only through {tip}");
         }
-        let end = self.until.min(ctx.committed(feed.stream).tip().position.index);
+        let end = self.until.min(newest_known(ctx, feed.stream));
         let backlog_bytes = (end + 1).saturating_sub(next).saturating_mul(self.record_bytes);
         outflow.backlog_bytes =
             outflow.backlog_bytes.saturating_sub(self.backlog_bytes).saturating_add(backlog_bytes);
@@ -448,6 +448,17 @@ impl MirrorSender {
         );
         bytes
     }
+}
+
+/// A feed round the ring has a backlog of all that the origin has, though this node has yet to get it.
+fn newest_known(ctx: &NodeContext, stream: Stream) -> Index {
+    let regions = &ctx.known.regions;
+    let offered = |node: &NodeId| match regions.paths.stock(ctx.now, *node, stream) {
+        Stock::Has(offer) => offer.last,
+        Stock::Unknown | Stock::Nothing => 0,
+    };
+    let tip = ctx.committed(stream).tip().position.index;
+    regions.replicas(stream.origin, stream.lane).iter().map(offered).fold(tip, Index::max)
 }
 
 pub(super) fn gap_at(store: &Store, stream: Stream, index: Index) -> Option<RangeInclusive<Index>> {

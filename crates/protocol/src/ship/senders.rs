@@ -187,6 +187,7 @@ fn send_next(
     }
     // Each feed must have several turns in a window, to stay level with the others.
     let max_bytes = MESSAGE_BYTES.min(outflow.share_bytes() / 4);
+ let max_bytes = max_bytes.min(k!(PB, 1e9) as u64); //TMP
     if sender.is_live(ctx.now, key.1) {
         sender.send(ctx, key, outflow, max_bytes, true);
         return true;
@@ -197,7 +198,7 @@ fn send_next(
     {
         return false;
     }
-    let max_bytes = ctx.flow.scheduler.quantum_bytes().max(MIN_PACED_BYTES).min(max_bytes);
+    let max_bytes = ctx.flow.scheduler.quantum_bytes().min(outflow.quantum_bytes()).max(MIN_PACED_BYTES).min(max_bytes);
     let bytes = sender.send(ctx, key, outflow, max_bytes, false);
     outflow.record_paced(bytes);
     ctx.flow.scheduler.record_sent(sender.kind, bytes);

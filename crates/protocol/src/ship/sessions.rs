@@ -36,8 +36,8 @@ impl Sessions {
 
         let fastest = self.inflows.values().map(|it| it.link_bytes_per_s).fold(0.0, f64::max);
         // Jitter can spread a small burst, but cannot hide a steady flow.
-        let steady: f64 = self.inflows.values().map(|it| it.bytes_per_s).sum();
-        ctx.flow.scheduler.is_link_thin = fastest > 0.0 && fastest.max(steady) < THIN_BYTES_PER_S;
+        let steady: f64 = self.inflows.values().map(|it| it.useful.bytes_per_s).sum();
+        ctx.flow.scheduler.is_link_thin = fastest > 0.0 && fastest.max(steady) < THIN_BYTES_PER_S * k!(THIN, 1) && ctx.flow.scheduler.inbound_spread().as_secs_f64() < k!(THINJ, 9);
         let backlogs = self.inflows.values().map(Inflow::backlog_bytes);
         ctx.flow.scheduler.inbound_backlog_bytes = backlogs.fold(0, u64::saturating_add);
         let claims = Vec::from_iter(self.inflows.values().map(Inflow::claim));
@@ -46,6 +46,14 @@ impl Sessions {
             inflow.tick(ctx, *key, max_bytes, is_due);
         }
         self.opened.clear();
+        if k!(TRACE, 0) > 0.0 && ctx.is_period_start(std::time::Duration::from_millis(k!(TRACE, 0) as u64)) { //TMP
+            let rem = || self.inflows.values().filter(|it| it.region != ctx.setup.origin); //TMP
+            let copied: u64 = ctx.setup.layout.all_lanes().flat_map(|lane| ctx.remote_origins().map(move |origin| sennit_wire::Stream { lane, origin })).map(|it| ctx.store.grown_bytes(it)).sum(); //TMP
+            let adm = ctx.setup.layout.all_lanes().map(|it| ctx.tip(it).deps[sennit_wire::Origin(0)].0).max().unwrap(); //TMP
+            let cw = ctx.flow.scheduler.copy_window.bytes(ctx.setup.tuning.unsynced_copy_bytes); //TMP
+            let line = format!("T {} {} {} {} {} win {} held {} back {} copied {} read {} adm {} cw {} shipped {}\n", ctx.clocks.wall_ms, ctx.now.0 / 1_000_000, ctx.setup.origin.0, ctx.setup.me.node.0, ctx.flow.scheduler.show(), rem().map(|it| it.window_bytes()).sum::<u64>() / 1000, self.inflows.values().map(|it| it.held_bytes).sum::<u64>() / 1000, ctx.flow.scheduler.inbound_backlog_bytes / 1000, copied / 1000, ctx.totals.read_bytes / 1000, adm, cw / 1000, ctx.totals.shipped_bytes / 1000); //TMP
+            match std::env::var("K_FILE") { Ok(path) => std::io::Write::write_all(&mut std::fs::File::options().append(true).create(true).open(path).unwrap(), line.as_bytes()).unwrap(), _ => print!("{line}") } //TMP
+        } //TMP
         self.slow_paths.tick(ctx, &self.inflows);
     }
 
@@ -68,17 +76,18 @@ impl Sessions {
         }
         let live_bytes_per_s = self.live_bytes_per_s.entry(key.node).or_default();
         let inflow = inflow.filter(|it| !it.is_silent(ctx.now));
-        let mut inflow = inflow.unwrap_or_else(|| Inflow::new(ctx, key, region, demand, *live_bytes_per_s));
+        let known_bytes_per_s = live_bytes_per_s.max(self.slow_paths.probed_bytes_per_s(region, key.node));
+        let mut inflow = inflow.unwrap_or_else(|| Inflow::new(ctx, key, region, demand, known_bytes_per_s));
         if !demand.is_old
             && !key.is_backfill
             && feeds.iter().all(|it| it.silence(ctx.now) < PULL_INTERVAL / 2)
         {
-            *live_bytes_per_s = inflow.bytes_per_s;
+            *live_bytes_per_s = inflow.useful.bytes_per_s;
         }
         inflow.set_demand(ctx, demand);
         inflow.held_bytes = feeds.iter().map(|it| it.arrived_bytes).sum();
         inflow.is_news |= has_new_path;
-        if inflow.is_news && inflow.bytes_per_s > 0.0 {
+        if inflow.is_news && inflow.useful.bytes_per_s > 0.0 {
             inflow.is_news = false;
             let through = Vec::from_iter(inflow.relays.iter().flatten().map(|it| ctx.node_name(*it)));
             tracing::info!(target: DIAGNOSTICS, source = ctx.node_name(key.node), ?through, "pulling along a new path");

@@ -14,9 +14,10 @@ use std::time::Duration;
 use sennit_wire::{NodeId, Origin, Time};
 
 use super::inflow::Inflow;
+use super::receiver::Source;
 use crate::context::{NodeContext, Relays};
 use crate::messages::{SessionKey, ShippingMessage};
-use crate::timeouts::{MAX_PATH_PROBE_INTERVAL, MAX_PROBE_LATENESS, SLOW_PATH_DELAY};
+use crate::timeouts::{MAX_PATH_PROBE_INTERVAL, MAX_PROBE_LATENESS, SLOW_PATH_DELAY, TICK};
 
 const PROBE_BYTES: usize = 32 << 10;
 static PADDING: [u8; PROBE_BYTES] = incompressible();
@@ -41,7 +42,7 @@ struct SlowPath {
 enum Way {
     Direct,
     Neighbours(Relays),
-    ThirdRegion(NodeId),
+    ThirdRegion(Source),
 }
 
 struct Probe {
@@ -56,6 +57,15 @@ impl SlowPaths {
     /// Whether the region's streams are better pulled from a third.
     pub fn avoids(&self, region: Origin) -> bool {
         self.0.values().any(|it| it.region == region && matches!(it.taken, Some((Way::ThirdRegion(_), _))))
+    }
+
+    /// How fast a probe came by the way round that this source is on, or zero if it is on none.
+    pub fn probed_bytes_per_s(&self, region: Origin, node: NodeId) -> f64 {
+        let lateness = self.0.iter().find_map(|(slow, path)| match path.taken? {
+            (Way::ThirdRegion((third, _)), lateness) => (third == region).then_some(lateness),
+            (_, lateness) => (*slow == node).then_some(lateness),
+        });
+        lateness.map_or(0.0, |it| PROBE_BYTES as f64 * k!(PROBED, 3) / it.as_secs_f64())
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, inflows: &BTreeMap<SessionKey, Inflow>) {
@@ -126,8 +136,8 @@ impl SlowPath {
         let mut ways = Vec::from_iter(self.taken.map(|_| Way::Direct));
         if is_slow && paths.answers(ctx.now, node) {
             let is_third = |it: &Origin| *it != self.region && !ctx.map.retired.contains(it);
-            let thirds = ctx.remote_origins().filter(is_third).flat_map(|it| ctx.known.regions.nodes(it));
-            let thirds = Vec::from_iter(thirds.filter(|it| paths.answers(ctx.now, *it)));
+            let thirds = ctx.remote_origins().filter(is_third).flat_map(|third| ctx.known.regions.nodes(third).map(move |node| (third, node)));
+            let thirds = Vec::from_iter(thirds.filter(|(_, node)| paths.answers(ctx.now, *node)));
             ways.extend(ctx.random.choice(paths.other_ways(ctx.now, node)).map(Way::Neighbours));
             ways.extend(ctx.random.choice(thirds).map(Way::ThirdRegion));
         }
@@ -141,7 +151,7 @@ impl SlowPath {
             let (to, relays) = match way {
                 Way::Direct => (node, Relays::default()),
                 Way::Neighbours(relays) => (node, relays),
-                Way::ThirdRegion(other) => (other, Relays::default()),
+                Way::ThirdRegion((_, other)) => (other, Relays::default()),
             };
             ctx.send_batch(to, relays, vec![ShippingMessage::Probe { id }]);
             self.probes.push(Probe { id, way, sent: ctx.now, answered: None });
@@ -162,9 +172,11 @@ impl SlowPath {
 
 /// Whether the session would gain by a path whose probe is so late.
 fn is_slow(inflow: &Inflow, lateness: Duration) -> bool {
-    inflow.demand.lateness >= SLOW_PATH_DELAY
-        && !inflow.is_held_back()
-        && GAIN * inflow.bytes_per_s * lateness.as_secs_f64() < PROBE_BYTES as f64
+    let is_beaten = |bytes_per_s: f64| GAIN * bytes_per_s * lateness.as_secs_f64() < PROBE_BYTES as f64;
+    // A heal has no time for that wait. Its first window shows the speed of the link.
+    let is_late = inflow.demand.lateness >= SLOW_PATH_DELAY
+        || (inflow.demand.is_old && inflow.demand.lateness >= 2 * TICK && is_beaten(GAIN * inflow.link_bytes_per_s));
+    is_late && !inflow.is_held_back() && is_beaten(inflow.useful.bytes_per_s)
 }
 
 /// A link may compress. These are the high bytes of a linear congruential generator.

@@ -133,9 +133,7 @@ fn bytes_sent_with_thirty_tails(seed: u64) -> Vec<u64> {
 }
 
 #[test]
-#[ignore = "open bug: BUG-2042"]
-#[should_panic(expected = "the p90 of appends was")]
-fn open_bug_replays_take_what_appends_leave_of_a_link() {
+fn replays_take_what_appends_leave_of_a_link() {
     const ENTRIES: usize = 5000;
     let limits = Limits { node_bytes_per_s: Some(20 * MB), ..Limits::default() };
     let mut world = world_with(&[3], 1, limits);
@@ -356,3 +354,4 @@ fn a_read_that_is_turned_away_does_not_wait_behind_that_nodes_other_pages() {
     world.run_for(Duration::from_millis(100));
     assert_eq!(world.reading(reader).delivered.len(), 1);
 }
+#[test] #[ignore] fn one() { let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() }; let mut world = World::new(Shape { limits, ..Shape::of(&[3, 3], Load::SHARDS as u16, Load::SHARDS) }, std::env::var("S").unwrap().parse().unwrap()); world.await_health(); println!("stall {:?}", local_delivery_around_a_split_in(world)[1]); } //TMP

@@ -172,3 +172,5 @@ fn local_entries_come_between_the_parts_of_a_backlog() {
     let longest = parts.map(<[_]>::len).max().unwrap();
     assert!(longest <= 120, "{longest} remote entries came in a row");
 }
+fn ev(n: &str, d: u64) -> u64 { std::env::var(n).map_or(d, |it| it.parse().unwrap()) } //TMP
+#[test] #[ignore] fn one() { drain(Limits { node_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() }, BYTES_PER_S, Duration::from_micros(ev("J", 0)), ev("S", 1)); } //TMP

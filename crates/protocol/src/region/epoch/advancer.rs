@@ -174,6 +174,7 @@ impl EpochAdvancer {
         let is_due =
             has_entries && deps != admitted && ctx.now - self.admitted_at >= EMPTY_ADMISSION_INTERVAL;
         let admits = (brings_entries || is_due)
+ && (deps == max_consistent_cut(&self.remotes, ctx.setup.origin, &admitted, &admissible) || (ctx.now - self.admitted_at).as_secs_f64() >= k!(ADMI, 0)) //TMP
             && !ctx.is_rolled_back()
             && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
         let copied_entries = self.lanes.iter().map(|lane| lane.remote_entries).fold(0, u64::saturating_add);
