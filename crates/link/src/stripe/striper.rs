@@ -192,7 +192,7 @@ impl Striper {
             pacing.bytes_per_s *= elapsed.div_duration_f64(DOUBLING_TIME).exp2();
             pacing.bytes_per_s = pacing.bytes_per_s.min(u64::MAX as f64);
             gain = pacing.bytes_per_s * elapsed.as_secs_f64();
-            depth = ((pacing.bytes_per_s * BURST.as_secs_f64()) as usize).clamp(MIN_CHUNK_BYTES, depth);
+            depth = ((pacing.bytes_per_s * BURST.as_secs_f64()) as usize).clamp(4096, depth);
         }
         self.pacing.take_if(|pacing| pacing.bytes_per_s > MAX_BYTES_PER_S);
         self.connections.iter_mut().for_each(|it| it.tokens = (it.tokens + gain).min(depth as f64));

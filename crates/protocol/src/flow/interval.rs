@@ -218,6 +218,11 @@ impl Interval {
         self.round.is_turn
     }
 
+    pub fn x(&self, k: usize) -> bool {
+        static X: std::sync::LazyLock<Vec<u8>> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or("sststtt0a0".into()).into_bytes());
+        match X[k] { b's' => self.is_start(), b't' => self.is_turn(), b'b' => self.is_start() || self.is_turn(), b'l' => self.is_turn() || self.has_had_turn, b'L' => self.is_turn() || self.has_had_turn || self.is_start(), b'0' => false, _ => true }
+    }
+
     /// Whether heads make records of their drafts in this round.
     pub fn makes_records(&self) -> bool {
         self.round.makes_records
@@ -225,7 +230,7 @@ impl Interval {
 
     /// Whether heads keep their messages to other heads for the turn. After it they must hurry, to be in the next record.
     pub fn gathers_steps(&self) -> bool {
-        self.is_batching() && !self.has_had_turn && !self.round.is_turn
+        self.x(8) && self.is_batching() && !self.has_had_turn && !self.round.is_turn
     }
 
     /// When the drafts next become records, if they wait for that.

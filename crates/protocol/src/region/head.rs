@@ -211,7 +211,7 @@ impl RegionHead {
     }
 
     fn advance_epochs(&mut self, ctx: &mut NodeContext, head: &mut Head, log: &Log) {
-        let may_open = ctx.flow.interval.is_start() && !head.has_records_in_flight();
+        let may_open = ctx.flow.interval.x(3) && !head.has_records_in_flight();
         let has_opened = may_open && self.epochs.advance(ctx, head.builder());
         if has_opened {
             head.send_draft(ctx);

@@ -47,7 +47,7 @@ impl Server {
             self.tick();
             self.skip_ticks_if_idle();
             self.agenda.add_all();
-        } else if self.ctx.flow.interval.is_start() || self.ctx.flow.interval.is_turn() {
+        } else if self.ctx.flow.interval.is_start() || self.ctx.flow.interval.is_turn() || self.ctx.flow.interval.x(9) {
             self.agenda.add_all();
         }
         loop {

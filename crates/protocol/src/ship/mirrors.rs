@@ -188,7 +188,7 @@ impl Mirrors {
     /// region's view advances during a catch-up, and history last, but for what this node has requested.
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         self.record_synced(&ctx.store);
-        if !ctx.flow.interval.is_turn() && !self.is_behind {
+        if !ctx.flow.interval.x(5) && !self.is_behind {
             return;
         }
         let cap = match ctx.store.space() {

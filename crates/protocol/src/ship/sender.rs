@@ -229,7 +229,7 @@ impl MirrorSender {
     /// Whether it has sent everything, and the stream has not gained enough since, or that must wait for the interval's turn.
     pub fn is_resting(&self, ctx: &NodeContext, stream: Stream) -> bool {
         let is_level = |drained: &Drained| {
-            !ctx.flow.interval.is_turn() || !drained.is_outgrown_by(&Drained::new(ctx, stream))
+            !ctx.flow.interval.x(4) || !drained.is_outgrown_by(&Drained::new(ctx, stream))
         };
         self.is_member && self.fetched.is_empty() && self.drained.as_ref().is_some_and(is_level)
     }

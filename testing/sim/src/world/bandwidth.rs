@@ -76,7 +76,9 @@ impl SendQueue {
     /// and must not wait for the rest of the turn.
     fn next_turn_bytes(&self) -> u64 {
         let (taken, mut start) = (self.turns.iter().sum::<u64>(), 0);
-        let whole_turn = self.waiting_bytes.min(TURN_BYTES);
+        static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
+        let turn = if X.contains('K') || X.contains('k') && self.connection_bytes_per_s > 0 { (self.connection_bytes_per_s / 1000).clamp(4096, TURN_BYTES) } else { TURN_BYTES };
+        let whole_turn = self.waiting_bytes.min(turn);
         for queued in &self.messages {
             if start >= taken + whole_turn {
                 break;
@@ -171,6 +173,7 @@ impl World {
                     .connections(self.region_of(from) != self.region_of(to))
                     .min(unpaced_connections(queue.connection_bytes_per_s))
             }
+            (_, _, Some(Channel::Bulk)) if std::env::var("X").is_ok_and(|x| x.contains('W')) => MAX_CONNECTIONS,
             _ if queue.wide.contains(&self.now) => MAX_CONNECTIONS,
             _ => 1,
         };

@@ -56,7 +56,7 @@ fn open_bug_the_model_meets_its_latency_targets_with_no_failover() {
         ..Limits::default()
     };
     let shape = Shape::of(&[8, 8, 8], LANES as u16, LANES);
-    let mut world = World::healthy(Shape { limits, disk_job: Duration::from_micros(200), ..shape });
+    let mut world = World::healthy(Shape { clocks_agree: std::env::var("X").unwrap().contains('G'), limits, disk_job: Duration::from_micros(200), ..shape });
     let placements = |world: &World| {
         REGIONS.map(|region| Vec::from_iter((0..LANES as u16).map(|lane| world.replicas(region, Lane(lane)))))
     };
@@ -74,6 +74,7 @@ fn open_bug_the_model_meets_its_latency_targets_with_no_failover() {
     // The load rises for a second and settles for one. What ends in the third is measured.
     let (mut began, mut open) = (BTreeMap::<AppendId, (Origin, Time)>::new(), Vec::new());
     let (mut appends, mut remote_deliveries) = (Vec::new(), Vec::new());
+    let mut marks = BTreeMap::<(usize, usize, usize), BTreeMap<u64, Time>>::new();
     for step in 0..3 * STEPS_PER_S {
         if step == 2 * STEPS_PER_S {
             (appends, remote_deliveries) = Default::default();
@@ -92,6 +93,13 @@ fn open_bug_the_model_meets_its_latency_targets_with_no_failover() {
             began.insert(append, (region, world.now()));
         }
         world.run_for(STEP);
+        if step % 2 == 0 && step > STEPS_PER_S * 3 / 2 { for o in 0..3 { for d in 0..3 { if o != d {
+            let tip = |r: usize, l: usize, k: usize, o: usize| *world.server(world.replicas(REGIONS[r], Lane(l as u16))[k]).unwrap().store().tip(sennit_wire::Stream { lane: Lane(l as u16), origin: REGIONS[o] });
+            let all = |f: &dyn Fn(usize) -> u64| (0..17).map(f).min().unwrap();
+            let v = [tip(o,16,0,o).clock.epoch().0, tip(o,16,0,o).closed.0, all(&|l| tip(o,l,0,o).clock.epoch().0 - 1), all(&|l| tip(o,l,0,o).closed.0), all(&|l| (0..3).map(|k| tip(o,l,k,o).closed.0).min().unwrap()),
+              all(&|l| (0..3).map(|k| tip(d,l,k,o).closed.0).max().unwrap()), all(&|l| (0..3).map(|k| tip(d,l,k,o).closed.0).min().unwrap()), tip(d,16,0,d).deps[REGIONS[o]].0, all(&|l| tip(d,l,0,d).deps[REGIONS[o]].0)];
+            for (k, v) in v.into_iter().enumerate() { marks.entry((o,d,k)).or_default().entry(v).or_insert(world.now()); }
+        }}}}
         let acknowledged = open.extract_if(.., |append| world.acknowledged_stamp(*append).is_some());
         appends.extend(acknowledged.map(|append| world.now() - began[&append].1));
         for Tail { region, reader, seen } in &mut tails {
@@ -102,6 +110,16 @@ fn open_bug_the_model_meets_its_latency_targets_with_no_failover() {
                 .extend(fresh.filter(|(origin, _)| origin != region).map(|(_, at)| world.now() - at));
         }
     }
+    let mut line = String::new();
+    for (k, name) in ["len","adopt","close","follow","cross","relay","admit","lanes"].iter().enumerate() {
+        let mut w = Vec::new();
+        for o in 0..3 { for d in 0..3 { if o != d { for e in marks[&(o,d,0)].keys().skip(30) {
+            if let (Some(a), Some(b)) = (marks[&(o,d,k)].range(e..).next(), marks[&(o,d,k+1)].range(e..).next()) { w.push((*b.1 - *a.1).as_secs_f64() * 1e3); }
+        }}}}
+        w.sort_by(f64::total_cmp);
+        line += &format!("{name} {:.0}/{:.0} ", w[w.len()/2], w[w.len()*98/100]);
+    }
+    println!("p99 {line}");
     assert!(appends.len() > 29_000 && remote_deliveries.len() > 2 * 29_000, "it fell behind");
     let (append, remote_delivery) = (p99(appends), p99(remote_deliveries));
     println!("p99: {append:?} to append, and {remote_delivery:?} to deliver in another region");

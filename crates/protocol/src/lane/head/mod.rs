@@ -414,7 +414,7 @@ impl Head {
         self.advance_wanted_clock(ctx);
         if self.pipeline.is_active(ctx) {
             self.read_index.advance(ctx, log, self.pipeline.passed_barrier());
-            if ctx.flow.interval.is_turn() {
+            if ctx.flow.interval.x(2) {
                 self.report_progress(ctx, log, copied);
             }
         }
@@ -469,7 +469,7 @@ impl Head {
         }
         self.pipeline.send(ctx, &mut self.builder);
         self.pipeline.send_barrier(ctx);
-        if ctx.flow.interval.is_start() {
+        if ctx.flow.interval.x(0) {
             self.pipeline.send_commit(ctx);
         }
     }

@@ -172,7 +172,7 @@ impl Follower {
         if self.sent_ack.replace(self.ack) != Some(self.ack) {
             log.send(ctx, self.head, self.generation, ReplicationMessage::Ack(self.ack));
         }
-        if ctx.flow.interval.is_start() && self.sent_copied != *copied {
+        if ctx.flow.interval.x(1) && self.sent_copied != *copied {
             self.sent_copied = *copied;
             log.send(ctx, self.head, self.generation, ReplicationMessage::Copied(Box::new(*copied)));
         }

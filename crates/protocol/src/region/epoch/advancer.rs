@@ -190,7 +190,7 @@ impl EpochAdvancer {
             return false;
         }
         self.is_epoch_wanted = false;
-        self.timing.record_opened(ctx.now, ctx.setup.tuning.epoch);
+        self.timing.record_opened(ctx.now, if ctx.flow.interval.x(7) { ctx.setup.tuning.epoch * 7 / 10 } else { ctx.setup.tuning.epoch });
         true
     }
 

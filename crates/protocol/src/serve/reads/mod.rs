@@ -124,7 +124,7 @@ impl ReadService {
         while let Some((place, key)) = self.slots.dequeue(ReadClass::Memory) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::attempt_now);
         }
-        if ctx.flow.interval.is_turn() {
+        if ctx.flow.interval.x(6) {
             self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns, &mut self.slots));
             for turn in self.turns.take_due(ctx.now) {
                 self.take_turn(ctx, turn);

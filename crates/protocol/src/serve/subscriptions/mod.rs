@@ -208,7 +208,7 @@ impl Subscriptions {
         if self.sources.is_empty() && self.admissions.through > Epoch(0) {
             self.admissions = Admissions::default();
         }
-        if !ctx.flow.interval.is_turn() || self.sources.is_empty() && self.due.is_empty() {
+        if !ctx.flow.interval.x(6) || self.sources.is_empty() && self.due.is_empty() {
             return;
         }
         let mut has_grown = self.follow_admissions(ctx, replicas);
