@@ -78,7 +78,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - After a record is refused for good, librdkafka renumbers its batches, so one whose answer was lost can be stored twice (BUG-2606).
 - By reading, a Kafka client with batches in flight to two brokers can reorder its first batches after a topic is created again, after a restore, or once a lane has forgotten it.
 - By reading, a named writer's number that stays unanswered while its topic is deleted and created again can be called committed.
-- **Three of 17,000 new seeds fail on 0.5.0's code, and have no script.** In 85047318, a new region reports a lag that never ends, though it has every entry. In 85046585, a healthy region refuses an append as if it had no data.
+- **Two of 16,000 new seeds fail, and have no script.** In 85046585, a healthy region refuses an append as if it had no data.
   In 85048043, replacing every disk leaves lanes short of a replica.
 - A region that joins while it is cut off from an origin takes over a third region's trims of it (BUG-2651). Nothing stops an operator from founding a region too early (BUG-2605).
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.

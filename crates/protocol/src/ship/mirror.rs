@@ -171,7 +171,7 @@ impl Mirror {
             receiver.tick(ctx);
             self.source_log.log_if_due(ctx, receiver);
             if let Some(SourceFault::Trimmed(point)) = &receiver.fault
-                && (receiver.source.0 == stream.origin || !can_ask_origin(ctx, stream))
+                && (receiver.source.0 == stream.origin || avoids_origin || !can_ask_origin(ctx, stream))
             {
                 let body =
                     ReplicationMessage::Retention(RetentionMessage::Missed(stream.origin, point.clone()));
@@ -275,8 +275,12 @@ impl Mirror {
 
 /// While this holds, a third region's trim is not taken over, since the origin may still have those records.
 fn can_ask_origin(ctx: &NodeContext, stream: Stream) -> bool {
-    let regions = &ctx.known.regions;
-    let may_ship = |node: &NodeId| !matches!(regions.paths.stock(ctx.now, *node, stream), Stock::Nothing);
+    let (regions, next) = (&ctx.known.regions, ctx.store.tip(stream).position.index + 1);
+    let may_ship = |node: &NodeId| match regions.paths.stock(ctx.now, *node, stream) {
+        Stock::Has(offer) => offer.first <= next,
+        Stock::Unknown => true,
+        Stock::Nothing => false,
+    };
     !ctx.map.retired.contains(&stream.origin)
         && regions.is_reachable(ctx.now, stream.origin)
         && regions.replicas(stream.origin, stream.lane).iter().any(may_ship)
