@@ -7,7 +7,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 | Part | Left |
 |---|---|
-| Losses and wrong answers | None is known, but for the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** the last audit and review found a loss and two duplicates there (BUG-2601, 2606, 2660). |
+| Losses and wrong answers | BUG-2651, and the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** the last audit and review found a loss and two duplicates there (BUG-2601, 2606, 2660). |
 | Formats | No test raises the peer version alone. |
 | Layout | `NodeContext` has 12 fields only because three of them are groups. The pure part of groups is still in `client/src/machine`. |
 | Data path | [Most targets](#missed-targets). One request for all lanes, touching copies once, fair queues by shard, a cheaper tick and deleting the idle mode are not built. |
@@ -70,6 +70,8 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
 | [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | One link of a starved `sennit dev` stayed down for over a minute |
 | [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | A node that restarted in a split made its heal late |
+| [2605](bug-2605-a-new-region-cut-the-old-ones-apart.md) | medium | A new region cut the old ones apart |
+| [2651](bug-2651-a-new-region-took-over-a-third-regions-trim.md) | medium | A new region took over a third region's trim |
 
 <!-- end -->
 
@@ -80,7 +82,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - By reading, a named writer's number that stays unanswered while its topic is deleted and created again can be called committed.
 - **Two of 16,000 new seeds fail, and have no script.** In 85046585, a healthy region refuses an append as if it had no data.
   In 85048043, replacing every disk leaves lanes short of a replica.
-- A region that joins while it is cut off from an origin takes over a third region's trims of it (BUG-2651). Nothing stops an operator from founding a region too early (BUG-2605).
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
 - Under overload, compaction falls behind: disks grew to 32 GB where 13 were expected.
 - In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` fails under salt 1, and BUG-1020's script under salts 1 and 2.
@@ -157,7 +158,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
-- No test fails for BUG-303, 305, 307, 395, 397 and 1121. BUG-2505 and 2506 have only seeds.
+- No test fails for BUG-303, 305, 307, 395, 397, 1121, 2605 and 2651. BUG-2505 and 2506 have only seeds.
 - The fixes of BUG-2506, 2507 and 2651 have had no review. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
