@@ -10,7 +10,7 @@ So the lane took the second batch. librdkafka counts a success as an acknowledge
 
 **Fix.** A broker remembers each connection's batches that have not succeeded. It marks a run that follows one of those, and a lane lets no producer begin with a marked run. The producer then sends both again, as it does in any other topic.
 
-**What remains.** A broker knows only its own connection. A client that sends a later batch to a second broker, while the first has yet to answer, can still have it stored first.
+**What remained.** A broker knows only its own connection: see [BUG-2710](bug-2710-a-batch-overtook-one-at-another-broker.md).
 
 **Rejected.**
 

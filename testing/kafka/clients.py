@@ -4,6 +4,7 @@ Each has a driver, which reads a job from stdin and prints a list of records. Bo
 A job has `bootstrap` and `topic`, and under TLS `authority` and `token`. Then it has one of these:
 
 - `records` and `compression`: produce them, and list the partition and offset that each was acknowledged with.
+  `idempotent` turns idempotence on in the clients that lack it by default.
 - `count`, and perhaps `group`: consume at least so many, from the beginning or from the group's place, and commit.
 """
 
@@ -86,10 +87,10 @@ class Client:
     command: list
     compressions: tuple = ("none", "gzip", "snappy", "lz4", "zstd")
 
-    def produce(self, bootstrap, topic, records, compression="none", **security):
+    def produce(self, bootstrap, topic, records, compression="none", **options):
         """Returns each record's partition and offset. kafkajs tells neither, so its list is empty."""
         job = {"records": [record.to_json() for record in records], "compression": compression}
-        return [record.place for record in self.do(bootstrap=bootstrap, topic=topic, **job, **security)]
+        return [record.place for record in self.do(bootstrap=bootstrap, topic=topic, **job, **options)]
 
     def consume(self, bootstrap, topic, count, **options):
         if self is KAFKAJS:

@@ -16,6 +16,7 @@ def test_a_retry_is_known_whichever_broker_it_reaches(cluster, topic):
     one, two, three = map(Connection, cluster.brokers().values())
     producer = one.new_producer()
     first, second = batch([b"a", b"b"], producer, 0), batch([b"c"], producer, 2)
+    assert two.produce(topic, second) == (KafkaError.NOT_ENOUGH_REPLICAS, -1)
     assert two.produce(topic, second) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
     for broker in [one, two, three]:
         assert [broker.produce(topic, it) for it in [first, second]] == [(0, 0), (0, 2)]

@@ -124,8 +124,9 @@ def test_a_batch_behind_a_refused_one_is_only_told_to_try_again(cluster):
     producer = broker.new_producer()
     first, second, _, fourth = [batch([b"x"], producer, n, key=b"alice") for n in range(4)]
     cluster.run("topic", "resize", topic, "--shards", "16")
-    codes = [KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.NOT_ENOUGH_REPLICAS, 0, 0, KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER]
-    assert [broker.produce(topic, it)[0] for it in [first, second, first, second, fourth]] == codes
+    codes = [KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.NOT_ENOUGH_REPLICAS, 0, 0]
+    codes += [KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER]
+    assert [broker.produce(topic, it)[0] for it in [first, second, first, second, fourth, fourth]] == codes
 
 
 @pytest.mark.parametrize("compression", ["none", "gzip", "snappy", "lz4", "zstd"])

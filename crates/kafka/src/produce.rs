@@ -73,9 +73,9 @@ pub async fn begin(
         let (base, mut partitions) = (found.as_ref().map_or(0, offset_base), Vec::new());
         for data in &topic.partition_data {
             let noted = unacknowledged.note(&topic.name, data);
-            let follows_unacknowledged = noted.is_some_and(|it| it.follows_unacknowledged);
+            let is_oldest = noted.is_some_and(|it| it.is_oldest);
             let runs = match &found {
-                Ok(found) => submitter.submit(found, data, follows_unacknowledged).await,
+                Ok(found) => submitter.submit(found, data, is_oldest).await,
                 Err(failure) => Err(failure.clone()),
             };
             partitions.push(Submitted { index: data.index, base, noted, runs });
@@ -121,7 +121,7 @@ impl Submitter<'_> {
         &mut self,
         topic: &Topic,
         data: &PartitionProduceData,
-        follows_unacknowledged: bool,
+        is_oldest: bool,
     ) -> Result<Vec<PendingRun>, Failure> {
         let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
         let partition = Partition::of(topic.clone(), data.index)?;
@@ -156,7 +156,7 @@ impl Submitter<'_> {
 
         let mut pending = Vec::new();
         for run in numbered(runs, batch.sequence) {
-            let run = run.after_unacknowledged(follows_unacknowledged || !pending.is_empty());
+            let run = run.after_unacknowledged(!is_oldest || !pending.is_empty());
             pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
@@ -245,14 +245,14 @@ async fn finish_topic(
     TopicProduceResponse::default().with_name(name).with_partition_responses(responses)
 }
 
-/// A gap that an earlier batch's failure left is not the producer's mistake. If librdkafka were told of it, it would number
+/// A gap that an earlier batch may yet fill is not the producer's mistake. If librdkafka were told of it, it would number
 /// all of its batches afresh, and those that are stored would not be known as repeats.
 fn excuse_gap(failure: Failure, noted: Option<Noted>) -> Failure {
     let is_gap = failure.kind == ResponseError::OutOfOrderSequenceNumber;
-    if is_gap && noted.is_some_and(|it| it.follows_unacknowledged) {
+    if is_gap && noted.is_some_and(|it| !it.is_oldest) {
         return Failure::new(
             ResponseError::NotEnoughReplicas,
-            "the batch before this one must be sent again",
+            "the batch before this one has not been stored",
         );
     }
     failure

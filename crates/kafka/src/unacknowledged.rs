@@ -1,8 +1,9 @@
 //! The batches of idempotent producers that a connection has carried, and that have not succeeded.
 //!
-//! A lane lets a producer that it may have forgotten begin at any number. But librdkafka takes a batch's success to mean
-//! that all before it were stored too. So the lane is told if the batch before is in doubt (BUG-2660). On a new
-//! connection, a producer begins with its oldest batch.
+//! A lane lets a producer that it may have forgotten begin at any number. That must be the producer's oldest unanswered
+//! batch, or the older ones would be lost or reordered (BUG-2660). A batch's first attempt says nothing of those, since
+//! they may be on their way to another broker (BUG-2710). But a producer retries in order, once its earlier requests
+//! have ended. So a retry is the oldest, unless the batch before it is unacknowledged on this connection too.
 
 use std::collections::HashSet;
 use std::hash::BuildHasher;
@@ -20,7 +21,8 @@ pub struct Unacknowledged(Mutex<HashSet<u64>>);
 #[derive(Clone, Copy)]
 pub struct Noted {
     end: u64,
-    pub follows_unacknowledged: bool,
+    /// Its producer is known to await no earlier batch of the partition.
+    pub is_oldest: bool,
 }
 
 impl Unacknowledged {
@@ -32,8 +34,8 @@ impl Unacknowledged {
             [sequence, sequence.after(count)].map(|RecordSequence { producer, epoch, first }| {
                 ends.hasher().hash_one((topic, data.index, producer, epoch, first))
             });
-        ends.insert(end);
-        Some(Noted { end, follows_unacknowledged: ends.contains(&start) })
+        let is_retry = !ends.insert(end);
+        Some(Noted { end, is_oldest: is_retry && !ends.contains(&start) })
     }
 
     pub fn acknowledge(&self, batch: Noted) {

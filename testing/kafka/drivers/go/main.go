@@ -27,6 +27,7 @@ type Job struct {
 	Bootstrap, Topic, Compression, Group, Authority, Token string
 	Records                                                []Item
 	Count                                                  int
+	Idempotent                                             bool
 }
 
 func (job Job) tls() *tls.Config {

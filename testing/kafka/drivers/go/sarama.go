@@ -15,6 +15,9 @@ func saramaClient(job Job) sarama.Client {
 	if job.Compression != "" {
 		check(config.Producer.Compression.UnmarshalText([]byte(job.Compression)))
 	}
+	if job.Idempotent {
+		config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+	}
 	if job.Token != "" {
 		config.Net.TLS.Enable, config.Net.TLS.Config = true, job.tls()
 		config.Net.SASL.Enable, config.Net.SASL.User, config.Net.SASL.Password = true, "token", job.Token

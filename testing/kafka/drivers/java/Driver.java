@@ -12,7 +12,7 @@ public class Driver {
     record Header(String name, byte[] value) {}
     record Item(byte[] key, byte[] value, List<Header> headers, Long timestamp, Integer partition, Long offset) {}
     record Job(String bootstrap, String topic, List<Item> records, String compression, int count, String group,
-               String authority, String token) {}
+               String authority, String token, boolean idempotent) {}
 
     public static void main(String[] arguments) throws Exception {
         var json = new ObjectMapper();

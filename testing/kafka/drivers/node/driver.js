@@ -7,7 +7,7 @@ const decode = (text) => (text === null ? null : Buffer.from(text, "base64"));
 const encode = (bytes) => bytes?.toString("base64") ?? null;
 
 async function produce(kafka) {
-  const producer = kafka.producer();
+  const producer = kafka.producer({ idempotent: job.idempotent });
   await producer.connect();
   const messages = job.records.map(({ key, value, timestamp, headers }) => {
     const byName = {};

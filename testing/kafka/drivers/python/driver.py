@@ -16,6 +16,7 @@ def encode(data):
 
 
 def produce(job, settings):
+    settings = settings | {"enable.idempotence": job.get("idempotent", False)}
     producer = Producer(settings | {"compression.type": job["compression"], "partitioner": "murmur2_random"})
     reports = [None] * len(job["records"])
     for index, item in enumerate(job["records"]):

@@ -59,7 +59,7 @@ impl Run {
         self
     }
 
-    /// Says whether its producer's previous run has yet to be acknowledged. If so, this one is not appended without that,
+    /// Says whether its producer's previous run may be unacknowledged. If so, this one is not appended without that,
     /// even where a producer may begin at any number.
     pub fn after_unacknowledged(mut self, follows_unacknowledged: bool) -> Self {
         self.header.follows_unacknowledged = follows_unacknowledged;
