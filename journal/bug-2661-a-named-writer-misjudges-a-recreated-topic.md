@@ -14,5 +14,4 @@ It gives `Forgotten` for a number that any lane had passed in an earlier era, un
 
 **The tests.** `a_named_writer_appends_no_committed_number_again_to_a_new_topic_of_the_same_name`, `a_named_writer_knows_its_numbers_in_a_new_topic_and_doubts_those_of_the_deleted_ones`, and mutant 2661.
 
-**Review.** An independent reading found it sound, with one doubt that was not reproduced. An opening may have a number to the old topic unanswered all through the deletion and the creation, and commit a later one to the new topic.
-The new era would then call the first committed, though it was refused. The deletion would have taken that entry in any case.
+**Review.** An independent reading found it sound, with one doubt, which became [BUG-2720](bug-2720-a-refused-number-was-called-committed.md).

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sennit::{Client, GroupError, ReadError, Refusal, Start, Topic, TopicError, Until};
+use sennit::{Client, GroupError, ReadError, Refusal, ShardOrKey, Start, Topic, TopicError, Until};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Process, Shape, World};
-use sennit_wire::{Lane, Origin, Response, TopicId};
+use sennit_wire::{Lane, Origin, Request, Response, TopicId};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -303,6 +303,48 @@ fn a_named_writer_knows_its_numbers_in_a_new_topic_and_doubts_those_of_the_delet
                 assert!(is_true || (number <= 20 && answer.is_err()), "{number}: {answer:?}");
             }
             writer.append(25, [topic.key("25")], "invoice").await.unwrap();
+        });
+    }
+}
+
+/// BUG-2720. Number 1 is on its way to the old topic until number 2 has been submitted to the new one.
+#[test]
+fn a_named_writers_number_that_a_deletion_refuses_late_is_not_called_committed() {
+    // A topic's name chooses its lanes, and in one lane the second number would wait for the first.
+    for (name, is_by_key) in
+        ["orders", "bills", "refunds"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let place = move |topic: &Topic| match is_by_key {
+            true => ShardOrKey::from(topic.key("k")),
+            false => topic.shard(0).unwrap().into(),
+        };
+        let mut world = World::healthy(Shape::plain(1));
+        let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
+        world.drop_messages(|it| matches!(it.request(), Some(Request::Append(it)) if it.number == 1));
+        let (writer, first) = run(&mut world, &application, async move |client| {
+            let old = client.create_topic(name, 4).await.unwrap();
+            let writer = client.writer("billing").await.unwrap();
+            let first = writer.submit(1, [place(&old)], "invoice").await;
+            (writer, first)
+        });
+        run(&mut world, &operator, async move |client| {
+            client.delete_topic(name).await.unwrap();
+            client.create_topic(name, 4).await.unwrap();
+        });
+        world.run_for(Duration::from_secs(2));
+        let client = application.client();
+        let second = world.spawn(&application, async move {
+            writer.append(2, [place(&client.topic(name).await.unwrap())], "invoice").await
+        });
+        world.run_for(Duration::from_secs(1));
+        world.clear_filter();
+        assert!(world.block_on(&application, first).unwrap_err().refusal().is_some());
+        world.run_until("the second append to end", |_| second.is_ready());
+        let has_second = second.take().unwrap().is_ok();
+        run(&mut world, &operator, async move |client| {
+            let (new, writer) = (client.topic(name).await.unwrap(), client.writer("billing").await.unwrap());
+            let answers = [1, 2].map(|number| writer.was_committed(number, [place(&new)]));
+            assert_eq!(answers, [Ok(false), Ok(has_second)], "{name}, by key: {is_by_key}");
         });
     }
 }

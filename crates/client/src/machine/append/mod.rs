@@ -22,11 +22,12 @@ mod redo;
 mod run;
 mod submit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, AppendId, Grants, Lane, Receipt, Refusal, RunOffset, Sequence, Stamp, Time, WriterId, WriterState,
+    Anchor, AppendId, Grants, Lane, Receipt, Refusal, RunOffset, Sequence, Stamp, Time, TopicId, WriterId,
+    WriterState,
 };
 
 use self::budget::BufferBudget;
@@ -57,6 +58,8 @@ struct WriterCore {
     lane_writers: Vec<LaneWriter>,
     /// This and the later fields are used only by named writers.
     numberer: Numberer,
+    /// The topics that it has appended to, of those that took a deleted one's name.
+    recreated: BTreeSet<TopicId>,
     /// Why it takes no more appends.
     stopped: Option<Refusal>,
     /// One of its appends has failed since it was queued, so none may be queued again.
@@ -86,10 +89,21 @@ impl WriterCore {
         Self {
             lane_writers,
             numberer: Numberer::new(states),
+            recreated: BTreeSet::new(),
             stopped: None,
             has_failed: false,
             is_closed: false,
         }
+    }
+
+    /// Returns false if an append must wait, as a named writer's first to a topic that took a deleted one's name.
+    /// An unanswered number may be bound for the deleted topic, and the new one's lanes would count it as committed.
+    fn enter_recreated(&mut self, to: &[Destination]) -> bool {
+        let mut topics = to.iter().filter_map(|it| it.shard.topic()).filter(|id| *id >= TopicId::RECREATED);
+        if self.lane_writers.iter().all(LaneWriter::is_empty) {
+            self.recreated.extend(topics.clone());
+        }
+        topics.all(|id| self.recreated.contains(&id))
     }
 }
 

@@ -139,7 +139,7 @@ impl ClientCore {
         let (last, era) = (writer.numberer.last, writer.numberer.era);
         if let Some(refusal) = writer.stopped {
             return Ok(Pending::failed(refusal));
-        } else if !self.can_place(keyed_topics(&to)) {
+        } else if !self.can_place(keyed_topics(&to)) || !self.named_writer(named).enter_recreated(&to) {
             return self.hold(now, self.first_lane(&to)).map(|error| self.refuse(sender, error));
         }
         if number <= last
