@@ -1,0 +1,158 @@
+//! Follows the group's log, and applies each of its records to the member.
+
+use std::task::{Poll, Waker};
+
+use sennit_wire::Time;
+
+use super::home::{Claim, Home};
+use super::log::{GroupEvent, GroupState, MAX_MEMBERS, MemberId, RECORDS_PER_POLL};
+use super::{Delivered, Input, MemberCore, SESSION_TIMEOUT};
+use crate::machine::{ClientCore, Start};
+use crate::{GroupError, Topic};
+
+impl MemberCore {
+    pub(super) fn read_log(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        waker: &Waker,
+    ) -> Result<(), GroupError> {
+        for _ in 0..RECORDS_PER_POLL {
+            let Poll::Ready(event) = self.log.poll_event(client, now, waker) else { return Ok(()) };
+            self.handle_event(client, now, event?)?;
+        }
+        waker.wake_by_ref();
+        Ok(())
+    }
+
+    fn handle_event(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        event: GroupEvent,
+    ) -> Result<(), GroupError> {
+        self.records_since_plan += 1;
+        let is_led = self.has_other_leader();
+        self.needs_review |= self.is_log_long() && !is_led;
+        if !matches!(event, GroupEvent::Heartbeat(_) | GroupEvent::Wish(..) | GroupEvent::Planned(_)) {
+            self.note_news(now);
+        }
+        match event {
+            GroupEvent::Heartbeat(id)
+                if self.heard_at.len() >= MAX_MEMBERS && !self.heard_at.contains_key(&id) => {}
+            GroupEvent::Heartbeat(id) => {
+                let is_new = self.heard_at.insert(id, now).is_none();
+                self.needs_review |= is_new && !is_led;
+            }
+            GroupEvent::Wish(id, wish) => {
+                if let Some(at) = self.heard_at.get_mut(&id) {
+                    *at = now;
+                    self.leadership.wishes.insert(id, wish);
+                    self.needs_review |= !is_led;
+                }
+            }
+            GroupEvent::Planned(author) => {
+                self.heard_at.entry(author).and_modify(|at| *at = now);
+                self.has_planned |= author == self.id;
+                self.leadership.owes_digest |= author == self.id && self.is_large();
+                self.options.requires_start &=
+                    !self.has_planned || self.claim().is_some_and(Claim::is_creating);
+                let had = self.shards.len();
+                self.handle_plan(client, now)?;
+                // Another member takes only some of its shards if it knows of a count that this one does not.
+                if author != self.id && (1..had).contains(&self.shards.len()) {
+                    self.topics.look_up_all(client, now);
+                }
+            }
+            GroupEvent::Reset => {
+                self.lose_work(client);
+                (self.skipped_to, self.known_claim, self.is_newcomer) = (None, None, true);
+                self.handle_plan(client, now)?;
+            }
+            GroupEvent::Deleted => return Err(GroupError::Deleted),
+            GroupEvent::Remote { region, is_commit } => {
+                // Its plan may have changed the topics.
+                self.checked_state()?;
+                if self.claim() != self.known_claim {
+                    self.handle_plan(client, now)?;
+                }
+                if self.other_home() == Some(region) {
+                    self.home_heard_at = now;
+                } else if is_commit && self.claim().is_some_and(|it| it.home == Home::Region(self.here)) {
+                    // A former home has done work that this member must not repeat.
+                    self.lose_work(client);
+                }
+            }
+            GroupEvent::Other => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_plan(&mut self, client: &mut ClientCore, now: Time) -> Result<(), GroupError> {
+        (self.planned_at, self.records_since_plan, self.needs_review) = (now, 0, true);
+        self.leadership.handle_plan();
+        self.has_whole_classes = false;
+        if self.claim() != self.known_claim {
+            self.known_claim = self.claim();
+            self.note_news(now);
+            self.end_round_trip(client);
+        }
+        let Some(state) = self.checked_state()? else { return Ok(()) };
+        let members: Vec<_> = state.owners.keys().copied().collect();
+        let shards = state.owners.get(&self.id).cloned().unwrap_or_default();
+        let owners = state.owners.clone();
+        if owners != self.known_owners {
+            self.note_news(now);
+        }
+        let former = std::mem::replace(&mut self.known_owners, owners);
+        self.has_joined |= members.contains(&self.id);
+        self.former_ids.retain(|id| members.contains(id));
+        // The group has its places, so this is of no more use. As a bookmark, it can take megabytes.
+        self.options.start = Start::Beginning;
+        // A member that the plan leaves out has left or was taken for dead. If it is alive, it will be heard again.
+        // In a large group, one that was in no plan is waiting for the leader.
+        let is_large = self.is_large();
+        let is_waiting =
+            |id: &MemberId, at: Time| is_large && !former.contains_key(id) && now - at < SESSION_TIMEOUT;
+        self.heard_at
+            .retain(|id, at| *id == self.id || members.binary_search(id).is_ok() || is_waiting(id, *at));
+        members.into_iter().for_each(|id| _ = self.heard_at.entry(id).or_insert(now));
+        if shards == self.shards {
+            return Ok(());
+        }
+        tracing::debug!(member = %self.id, topics = self.topics.names(), shards = shards.len(), "a group's plan changed its shards");
+        if !self.shards.iter().all(|shard| shards.binary_search(shard).is_ok()) {
+            self.lose_work(client);
+        } else if let Some(Input { reader, .. }) = self.input.take() {
+            if let (Delivered::Uncommitted(reached), Some(place)) = (&mut self.work, reader.bookmark()) {
+                *reached = Some(Box::new(place));
+            }
+            reader.close(client);
+        }
+        let has_gained = shards.iter().any(|shard| self.shards.binary_search(shard).is_err());
+        self.leadership.wants_places |= has_gained && !self.log.has_all_places();
+        self.shards = shards;
+        Ok(())
+    }
+
+    pub(super) fn checked_state(&self) -> Result<Option<&GroupState>, GroupError> {
+        match &self.log.state {
+            Some(state) if state.topics != self.topics.names() => {
+                let planned = state.topic_ids();
+                let is_later =
+                    |own: &&Topic| planned.iter().any(|(name, id)| *name == own.name() && *id != own.id());
+                Err(match self.topics.topics().find(is_later) {
+                    Some(topic) => GroupError::TopicDeleted(topic.name().into()),
+                    None => GroupError::OtherTopic(Vec::from_iter(planned.iter().map(|it| it.0)).join(",")),
+                })
+            }
+            Some(state) if self.options.order.is_some_and(|order| order != state.terms.order) => {
+                Err(GroupError::OtherOrder(state.terms.order))
+            }
+            Some(_) if self.options.requires_start && (!self.has_planned || self.other_home().is_some()) => {
+                Err(GroupError::Exists)
+            }
+            state => Ok(state.as_ref()),
+        }
+    }
+}
