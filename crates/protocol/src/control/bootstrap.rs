@@ -103,6 +103,11 @@ pub(crate) fn may_exclude_automatically(tuning: &Tuning, missing: usize, nodes: 
 }
 
 impl Controller {
+    /// Whether this node is gathering promises, or has them all. Each round of them waits for the slowest disk.
+    pub fn is_forming(&self) -> bool {
+        self.bootstrap.is_some() || self.consensus.as_ref().is_some_and(Consensus::is_leader)
+    }
+
     /// The nodes that must promise before there can be a new controller.
     pub(super) fn required(&self, ctx: &NodeContext, map: &ClusterMap) -> BTreeSet<NodeId> {
         let mut nodes = Self::everyone(ctx, map);

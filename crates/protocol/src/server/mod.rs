@@ -306,6 +306,7 @@ impl Server {
             _ if self.controller.divergence.is_stopped() => Some(Outage::Stopped),
             true if RemoteRegions::is_home_closed(&self.ctx) => Some(Outage::Stopped),
             true => self.ctx.is_rolled_back().then_some(Outage::Stopped),
+            false if self.controller.is_forming() => None,
             false => Some(Outage::Unfounded),
         }
     }

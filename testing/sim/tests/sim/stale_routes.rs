@@ -49,6 +49,20 @@ fn a_stalled_connection_does_not_count_as_waiting_for_the_region_to_be_founded()
 }
 
 #[test]
+fn a_client_waits_for_a_founding_that_a_slow_disk_holds_up() {
+    for slow in 0..3 {
+        let mut world = World::new(Shape::of(&[3], 1, 1), 1);
+        world.delay_syncs(NodeId(slow), Duration::from_secs(2));
+        let session = world.new_session(EAST);
+        let append = world.append(session, &[0]);
+        world.run_for(Duration::from_secs(10));
+        world.delay_syncs(NodeId(slow), Duration::ZERO);
+        world.await_append(append).unwrap();
+        world.finish();
+    }
+}
+
+#[test]
 fn routes_that_arrive_late_do_not_replace_newer_ones() {
     let (mut world, session, mut routes) = unfounded();
     world.await_health();
