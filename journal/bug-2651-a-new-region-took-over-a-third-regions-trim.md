@@ -1,22 +1,22 @@
 # BUG-2651: a new region took over a third region's trim
 
-2027-01-08. Severity: medium. Status: open.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** A new region can lack old entries that a third region has trimmed, though their origin still has them. Its reads from the beginning fail with "trimmed".
-
-**How to avoid it.** Read those entries in their origin. When you add a region, restart first the region that keeps the most.
+2027-01-08. Severity: medium. Status: fixed.
 
 **How it showed.** On a starved machine, the test of the operator's recipes found east's oldest entries trimmed in a new region. Only central had trimmed them. Readers got an error, and east still had them.
 
 **Cause.** A gateway turns to a third region when the origin is slow to answer. If that region had trimmed the records, the gateway's lane took the trim for its own, for good.
 We inferred this from the code, since the test's logs do not show every change of source.
 
-**A partial fix.** A third region's trim counts only if the origin is retired, out of reach, on a slow path, or has no replica that offers those records. A region that joins while cut off from an origin can therefore still lack entries that the origin has.
-The first fix also waited for an origin that had trimmed them, which is never chosen as the source. Seed 85047318 then stalled for good.
+Trims of single shards were taken over in the same way, from the tombstones in a third region's records.
 
-**Test.** `a_new_region_gets_from_the_origin_what_a_third_has_trimmed`.
+**Fix.** Only the origin's word counts (`ship/missed_trims.rs`), unless the trim drops no entry. A third region that has trimmed the next record, or some of its entries, is passed over for 10 s, so that the origin or its former members are asked.
+Once the origin is retired, every survivor is asked, and the one that has trimmed least counts. If two survivors have trimmed different shards of one record, one's trim is still taken over, since records are copied whole.
 
-**What is left.** `every_recipe_works_as_it_is_written` still fails if the recipe founds the new region last. Probably east's oldest records are then on former members, so the gateway prefers central.
-Try waiting for any reachable origin, and passing over a third region for several seconds once it has answered "trimmed".
+A region that joins while cut off from an origin now waits for it, and so do the entries that follow the origin's. That is an ordinary split, which `status` shows and a heal or a retirement ends. Nothing would end the loss.
+
+| Earlier rule: a third region's trim does not count | What went wrong |
+|---|---|
+| While the origin is reachable | Seed 85047318 stalled for good. An origin whose members have a gap ranks behind a third region, so it was never asked. |
+| While one of the origin's members offers the record | The loss came back if the records were on former members, or the origin was cut off. |
+
+**Tests.** `a_new_region_gets_from_the_origin_what_a_third_has_trimmed`, the five scripts in `new_regions.rs`, and mutants 2651, 2700 and 2701.

@@ -278,10 +278,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2600](bug-2600-a-recreated-topic-killed-its-producers.md) | medium | fixed | A topic that was created again killed its Kafka producers |
 | [2601](bug-2601-a-raise-made-kafka-producers-store-records-twice.md) | high | fixed | A raise made Kafka's producers store records twice |
 | [2604](bug-2604-a-failed-reader-panicked-in-its-broker.md) | low | fixed | A broker's task panicked when a Kafka consumer's reader failed |
-| [2605](bug-2605-a-new-region-cut-the-old-ones-apart.md) | medium | **open** | A new region cut the old ones apart |
+| [2605](bug-2605-a-new-region-cut-the-old-ones-apart.md) | medium | fixed | A new region cut the old ones apart |
 | [2606](bug-2606-a-batch-behind-a-refused-one-caused-duplicates.md) | high | fixed | A batch behind a refused one made librdkafka store records twice |
 | [2650](bug-2650-one-slow-peer-braked-a-whole-regions-catch-up.md) | medium | fixed | One slow peer braked a whole region's catch-up |
-| [2651](bug-2651-a-new-region-took-over-a-third-regions-trim.md) | medium | **open** | A new region took over a third region's trim |
+| [2651](bug-2651-a-new-region-took-over-a-third-regions-trim.md) | medium | fixed | A new region took over a third region's trim |
 | [2660](bug-2660-a-producers-first-batch-was-lost.md) | high | fixed | A Kafka producer's first batch was acknowledged, and never stored |
 | [2661](bug-2661-a-named-writer-misjudges-a-recreated-topic.md) | medium | fixed | A named writer misjudged its old numbers in a topic that was created again |
 | [2662](bug-2662-overlapping-raises-refused-kafka-batches.md) | medium | fixed | Overlapping raises still made a broker refuse batches for good |

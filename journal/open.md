@@ -70,8 +70,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
 | [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | One link of a starved `sennit dev` stayed down for over a minute |
 | [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | A node that restarted in a split made its heal late |
-| [2605](bug-2605-a-new-region-cut-the-old-ones-apart.md) | medium | A new region cut the old ones apart |
-| [2651](bug-2651-a-new-region-took-over-a-third-regions-trim.md) | medium | A new region took over a third region's trim |
 
 <!-- end -->
 

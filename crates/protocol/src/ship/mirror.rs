@@ -11,7 +11,7 @@ use sennit_wire::{Epoch, Generation, Index, NodeId, Position, Record, Stamp, Str
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::sources::{Sources, is_old, lacks_admitted};
-use super::tombstones::MissedCutoffs;
+use super::tombstones::{MissedCutoffs, missed_cutoff};
 use crate::context::{NodeContext, RemoteRegions, Stock, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
@@ -89,6 +89,18 @@ impl Mirror {
                 }
                 self.receiver = None;
                 break;
+            }
+            if let Some(receiver) = self.receiver.as_ref().filter(|it| it.is_foreign)
+                && let Some(cutoff) = missed_cutoff(ctx, &record)
+            {
+                // If it is unclear whose trim this is, a fresh receiver finds out.
+                if !receiver.is_mixed {
+                    self.sources.trims.record(ctx.now, receiver.source.0, cutoff);
+                }
+                if receiver.is_mixed || !self.sources.trims.counts(ctx, stream, receiver.source.0) {
+                    self.receiver.take().expect("it sent the record").pull_nothing(ctx);
+                    break;
+                }
             }
             let screened = if is_foreign { self.missed.screen(ctx, record) } else { Some(record) };
             let Some(record) = screened else { continue };
@@ -170,13 +182,15 @@ impl Mirror {
             receiver.restore_points = Some(self.restore_points);
             receiver.tick(ctx);
             self.source_log.log_if_due(ctx, receiver);
-            if let Some(SourceFault::Trimmed(point)) = &receiver.fault
-                && (receiver.source.0 == stream.origin || avoids_origin || !can_ask_origin(ctx, stream))
-            {
-                let body =
-                    ReplicationMessage::Retention(RetentionMessage::Missed(stream.origin, point.clone()));
-                let message = ReplicaMessage { generation: placement.generation(), body };
-                ctx.send_to_replica(placement.head().node, stream.lane, message);
+            if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
+                self.sources.trims.record(ctx.now, receiver.source.0, point.trim.through.clock);
+                let loses_nothing = point.trim.through.newest_entry <= ctx.store.trim(stream).through.closed;
+                if loses_nothing || self.sources.trims.counts(ctx, stream, receiver.source.0) {
+                    let body =
+                        ReplicationMessage::Retention(RetentionMessage::Missed(stream.origin, point.clone()));
+                    let message = ReplicaMessage { generation: placement.generation(), body };
+                    ctx.send_to_replica(placement.head().node, stream.lane, message);
+                }
             }
             let is_busy = receiver.is_flowing && ctx.now - receiver.advanced < TICK;
             reason = match &receiver.fault {
@@ -271,19 +285,6 @@ impl Mirror {
             is_cut_off.then(|| format!("its origin is out of reach, and {source} has nothing new"))
         }
     }
-}
-
-/// While this holds, a third region's trim is not taken over, since the origin may still have those records.
-fn can_ask_origin(ctx: &NodeContext, stream: Stream) -> bool {
-    let (regions, next) = (&ctx.known.regions, ctx.store.tip(stream).position.index + 1);
-    let may_ship = |node: &NodeId| match regions.paths.stock(ctx.now, *node, stream) {
-        Stock::Has(offer) => offer.first <= next,
-        Stock::Unknown => true,
-        Stock::Nothing => false,
-    };
-    !ctx.map.retired.contains(&stream.origin)
-        && regions.is_reachable(ctx.now, stream.origin)
-        && regions.replicas(stream.origin, stream.lane).iter().any(may_ship)
 }
 
 /// Whether the feed works, and has no backlog that a second feed would send again.

@@ -22,6 +22,7 @@ mod inflow;
 mod inputs;
 mod mirror;
 mod mirrors;
+mod missed_trims;
 mod outflow;
 mod partial;
 mod receiver;

@@ -39,6 +39,8 @@ pub(super) struct MirrorReceiver {
     pub source: Source,
     /// Whether it may be given records from another region, by its source or by one that it succeeded.
     pub is_foreign: bool,
+    /// Whether some may be from a region that is neither this one nor its source's.
+    pub is_mixed: bool,
     /// The next index wanted, and the last.
     pub next: Index,
     pub until: Index,
@@ -87,6 +89,7 @@ impl MirrorReceiver {
             feed,
             source,
             is_foreign: source.0 != ctx.setup.origin,
+            is_mixed: false,
             next: range.0,
             until: range.1,
             offered: None,
@@ -121,6 +124,7 @@ impl MirrorReceiver {
     pub fn succeeding(mut self, ctx: &NodeContext, earlier: Option<&mut Self>) -> Self {
         if let Some(earlier) = earlier {
             self.is_foreign |= earlier.is_foreign;
+            self.is_mixed = earlier.is_mixed || (earlier.is_foreign && earlier.source.0 != self.source.0);
             (self.first_feed_id, self.feed_id) = (earlier.first_feed_id, earlier.feed_id + 1);
             if earlier.is_ready() && earlier.is_trusted(ctx) && earlier.next == self.next {
                 (self.expected, self.arrived_bytes) = (earlier.expected, earlier.arrived_bytes);

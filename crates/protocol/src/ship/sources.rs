@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Index, Layout, NodeId, Origin, Stream, Time};
 
+use super::missed_trims::MissedTrims;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use crate::context::{NodeContext, RangeMap, Stock};
 use crate::state::Placement;
@@ -19,6 +20,7 @@ use crate::timeouts::{MAX_LIVE_COPY_AGE, NEARBY_REFUSAL_DELAY, SOURCE_BEHIND_DEL
 pub(super) struct Sources {
     /// Until when each node that could not serve is passed over.
     refused: BTreeMap<NodeId, Time>,
+    pub trims: MissedTrims,
     /// The nodes that a source has named for the next records.
     holders: Vec<Source>,
     /// The newest record that any candidate had at each of the last two samples, the older first.
@@ -95,9 +97,12 @@ impl Sources {
         let mut candidates = candidates(ctx, stream, placement);
         candidates.extend(self.holders.iter().map(|holder| (*holder, Role::Holder)));
 
-        let (mut best, mut newest) = (None::<(Rank, Source)>, 0);
+        // A record that was trimmed exists, so a source that has yet to get it is behind.
+        let is_trimmed = ctx.remote_origins().any(|region| self.trims.rules_out(ctx, stream, region));
+        let (mut best, mut newest) = (None::<(Rank, Source)>, if is_trimmed { next } else { 0 });
         for &(source @ (region, node), mut role) in &candidates {
-            let is_refused = self.refused.get(&node).is_some_and(|until| now < *until);
+            let is_refused = self.refused.get(&node).is_some_and(|until| now < *until)
+                || self.trims.rules_out(ctx, stream, region);
             if is_refused || !ctx.may_exchange_with(region) || paths.relays_to(now, node).is_none() {
                 continue;
             }

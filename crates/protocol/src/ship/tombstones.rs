@@ -5,7 +5,7 @@
 //! place of entries that this region must keep. See journal/114.
 
 use sennit_storage::Store;
-use sennit_wire::{Cutoffs, Index, Record, Stream, Tombstone};
+use sennit_wire::{Cutoffs, Index, Record, Stamp, Stream, Tombstone};
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::messages::{ReplicaMessage, ReplicationMessage, RetentionMessage};
@@ -14,6 +14,17 @@ use crate::messages::{ReplicaMessage, ReplicationMessage, RetentionMessage};
 pub(super) fn foreign_tombstones(store: &Store, record: &Record) -> impl Iterator<Item = (Index, Tombstone)> {
     let cutoffs = store.cutoffs(record.header().stream);
     record.tombstones().filter(|(_, tombstone)| tombstone.newest > cutoffs.of(tombstone.shard))
+}
+
+/// Whether this region has had the entries that the tombstone stands for.
+fn was_here(ctx: &NodeContext, tombstone: &Tombstone) -> bool {
+    ctx.setup.origin.0 < tombstone.regions
+        || tombstone.newest.epoch() <= RemoteRegions::admitted_here(ctx)[tombstone.newest.origin()]
+}
+
+/// The latest cutoff that this region would take over with another region's record.
+pub(super) fn missed_cutoff(ctx: &NodeContext, record: &Record) -> Option<Stamp> {
+    foreign_tombstones(&ctx.store, record).filter(|(_, it)| !was_here(ctx, it)).map(|(_, it)| it.cutoff).max()
 }
 
 /// What was trimmed before this region joined the cluster. The lane commits that as a trim of its own, so
@@ -26,11 +37,7 @@ impl MissedCutoffs {
     /// other nodes have it, and it may lie in a gap.
     pub fn screen(&mut self, ctx: &NodeContext, record: Record) -> Option<Record> {
         let foreign: Vec<_> = foreign_tombstones(&ctx.store, &record).collect();
-        let was_here = |it: &Tombstone| {
-            ctx.setup.origin.0 < it.regions
-                || it.newest.epoch() <= RemoteRegions::admitted_here(ctx)[it.newest.origin()]
-        };
-        let left_out = foreign.iter().filter(|(_, it)| was_here(it)).map(|(index, _)| *index).max();
+        let left_out = foreign.iter().filter(|(_, it)| was_here(ctx, it)).map(|(index, _)| *index).max();
         for (_, tombstone) in foreign.iter().filter(|(index, _)| Some(*index) > left_out) {
             self.0.shards.raise(tombstone.shard, tombstone.cutoff);
         }

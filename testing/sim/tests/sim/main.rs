@@ -40,6 +40,7 @@ mod load;
 mod member_order;
 mod missing_nodes;
 mod named_writers;
+mod new_regions;
 mod offsets;
 mod old_seeds;
 mod oldest;

@@ -1,0 +1,150 @@
+//! A new region takes over only the trims of an entry's origin, or of the survivor that has trimmed least (BUG-2651).
+
+use std::time::Duration;
+
+use sennit::{ReadError, Start, Until};
+use sennit_sim::{AppendId, Party, Shape, World};
+use sennit_wire::{AdminCommand, Lane, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The last region has yet to be added. East has written ten entries.
+fn cluster(region_sizes: &[u16]) -> (World, Vec<AppendId>) {
+    let mut shape = Shape { trims_shards: true, ..Shape::of(region_sizes, 1, 2) };
+    (shape.storage.retain_age, shape.tuning.repair_after) = (Some(SECOND), 300 * SECOND);
+    let mut world = World::with_regions(region_sizes.len() - 1, shape, 1);
+    world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+    world.regions().into_iter().for_each(|region| keep_all(&mut world, region));
+    let entries = append(&mut world);
+    (world, entries)
+}
+
+fn keep_all(world: &mut World, region: Origin) {
+    world.change_settings(region, false, |it| it.set_retain_age(None)).unwrap();
+}
+
+fn append(world: &mut World) -> Vec<AppendId> {
+    let session = world.new_session(EAST);
+    let entries = world.append_in_turn(session, 0, 10);
+    world.run_for(2 * SECOND);
+    entries
+}
+
+/// Has the region's retention drop all that it has, and nothing later.
+fn expire(world: &mut World, region: Origin) {
+    world.change_settings(region, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+    world.run_for(5 * SECOND);
+    keep_all(world, region);
+    let store = world.server(world.replicas(region, STREAM.lane)[0]).unwrap().store();
+    assert_eq!(store.trim(STREAM).through.entries, store.tip(STREAM).entries);
+}
+
+/// Leaves east's entries so far on nodes that are no longer members of their lane.
+fn replace_members(world: &mut World) {
+    let former = world.replicas(EAST, STREAM.lane);
+    for _ in 0..10 {
+        let members = world.replicas(EAST, STREAM.lane);
+        let Some(&node) = members.iter().find(|it| former.contains(it)) else { break };
+        world.crash(node);
+        world.run_until("a new member", |world| !world.replicas(EAST, STREAM.lane).contains(&node));
+        world.start(node);
+        world.run_for(2 * SECOND);
+    }
+    for node in world.replicas(EAST, STREAM.lane) {
+        assert!(!world.server(node).unwrap().store().holds(STREAM, 1..=1), "{node} has the old records");
+    }
+}
+
+fn add_region(world: &mut World, cut_off_from: Option<Origin>) -> Origin {
+    let old = Vec::from_iter(world.all_nodes().filter(|node| world.server(*node).is_some()));
+    let new = world.add_region();
+    for one in cut_off_from.map_or(Vec::new(), |region| world.nodes_of(region)) {
+        for other in world.nodes_of(new) {
+            world.cut(Party::Node(one), Party::Node(other));
+            world.cut(Party::Node(other), Party::Node(one));
+        }
+    }
+    world.run_for(5 * SECOND);
+    keep_all(world, new);
+    // They restart together, so that no lane moves.
+    old.iter().for_each(|node| world.crash(*node));
+    old.iter().for_each(|node| world.start(*node));
+    world.run_for(25 * SECOND);
+    world.mend_all();
+    world.run_for(5 * SECOND);
+    new
+}
+
+fn read(world: &mut World, region: Origin, start: Start) -> Result<Vec<AppendId>, ReadError> {
+    let session = world.new_session(region);
+    let id = world.read(session, &[0], start, Until::End);
+    world.run_until("the end of a read", |world| world.reading(id).ending.is_some());
+    world.reading(id).ending.clone().unwrap().map(|()| world.reading(id).delivered.clone())
+}
+
+#[test]
+fn a_region_that_joins_while_cut_off_from_an_origin_waits_for_what_a_third_has_trimmed() {
+    let (mut world, entries) = cluster(&[3, 3, 3]);
+    expire(&mut world, WEST);
+    let new = add_region(&mut world, Some(EAST));
+    assert_eq!(read(&mut world, new, Start::Beginning), Ok(entries));
+}
+
+#[test]
+fn a_new_region_gets_from_the_origins_former_members_what_a_third_has_trimmed() {
+    let (mut world, mut entries) = cluster(&[12, 3, 3]);
+    replace_members(&mut world);
+    expire(&mut world, WEST);
+    entries.extend(append(&mut world));
+    let new = add_region(&mut world, None);
+    assert_eq!(read(&mut world, new, Start::Beginning), Ok(entries));
+}
+
+/// Seed 85047318. East's members have a gap, so west ranks as the better source, though only east's word counts.
+#[test]
+fn a_new_region_hears_of_a_trim_from_an_origin_whose_members_are_new() {
+    let (mut world, _) = cluster(&[12, 3, 3]);
+    expire(&mut world, EAST);
+    expire(&mut world, WEST);
+    let entries = append(&mut world);
+    replace_members(&mut world);
+    let new = add_region(&mut world, None);
+    assert_eq!(read(&mut world, new, Start::Oldest), Ok(entries));
+}
+
+#[test]
+fn a_new_region_gets_from_the_origin_a_shard_that_a_third_has_trimmed() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    let session = world.new_session(EAST);
+    let entries = Vec::from_iter((0..100).map(|_| world.append_sized(session, &[1], 4000)));
+    world.run_for(2 * SECOND);
+    let session = world.new_session(WEST);
+    let reader = world.read(session, &[1], Start::Beginning, Until::End);
+    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+    world.trim(session, vec![1.into()], world.reading(reader).bookmark.clone().unwrap());
+    world.run_for(60 * SECOND);
+
+    let tombstones = world.count_messages(|it| {
+        it.shipment().is_some_and(|it| it.records.iter().any(|it| it.tombstones().next().is_some()))
+    });
+    let new = add_region(&mut world, Some(EAST));
+    assert!(tombstones.count() > 0, "west still has the entries");
+    assert_eq!(world.replay(new, &[1]), entries);
+}
+
+#[test]
+fn a_new_region_gets_a_retired_regions_entries_from_the_survivor_that_keeps_the_most() {
+    const SOUTH: Origin = Origin(2);
+    let (mut world, _) = cluster(&[3, 3, 3, 3]);
+    expire(&mut world, SOUTH);
+    let entries = append(&mut world);
+    expire(&mut world, WEST);
+    world.destroy_region(EAST);
+    world.order(WEST, AdminCommand::Retire(EAST));
+    world.run_for(20 * SECOND);
+    let new = add_region(&mut world, Some(SOUTH));
+    assert_eq!(read(&mut world, new, Start::Oldest), Ok(entries));
+}
