@@ -32,6 +32,8 @@ const READ_BACK_BYTES: u64 = 2 << 20;
 pub enum BackgroundJob {
     /// Only learns the free space, as every background job does.
     Measure,
+    /// Jobs that do not depend on each other, one after another.
+    Several(Vec<BackgroundJob>),
     Ballast(Ballast),
     Index {
         id: SegmentId,
@@ -63,6 +65,7 @@ pub enum BackgroundOutcome {
     Nothing,
     /// It could not be done now, and may be tried again later.
     Postponed,
+    Several(Vec<BackgroundOutcome>),
     Ballasted,
     /// With the size of its file.
     AttachmentWritten(AttachmentId, u64),
@@ -94,9 +97,9 @@ pub enum BackgroundOutcome {
 /// The trims go to a file of their own, and not to the log, so that a log which is stuck for want
 /// of space cannot stop space from being freed.
 pub struct Deletion {
-    pub id: SegmentId,
-    /// Whether the next segment should have this one's blocks.
-    pub recycle: bool,
+    pub ids: Vec<SegmentId>,
+    /// The one whose blocks the next segment should have.
+    pub recycled: Option<SegmentId>,
     pub trims: Vec<(Stream, Arc<Trim>)>,
     pub whole_trims: Option<WholeTrims>,
     pub new_trims_file: u64,
@@ -121,6 +124,9 @@ impl BackgroundJob {
     pub fn run(self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<BackgroundOutcome, Failure> {
         Ok(match self {
             Self::Measure => BackgroundOutcome::Nothing,
+            Self::Several(jobs) => BackgroundOutcome::Several(
+                jobs.into_iter().map(|job| job.run(disk, scratch)).collect::<Result<_, _>>()?,
+            ),
             Self::Ballast(ballast) => match ballast.create_missing(disk) {
                 Ok(true) => BackgroundOutcome::Ballasted,
                 Ok(false) => BackgroundOutcome::Nothing,
@@ -226,20 +232,22 @@ impl Deletion {
         let (name, trims) = (names::trims_name(self.new_trims_file), file.to_bytes());
         if !blob::write_file(disk, &name, &trims)? {
             disk.remove(names::TRIMS_BALLAST)?;
-            disk.remove(&self.id.index_name())?;
+            self.ids.iter().try_for_each(|id| disk.remove(&id.index_name()))?;
             if !blob::write_file(disk, &name, &trims)? {
                 return Ok(BackgroundOutcome::Postponed);
             }
         }
-        if self.id.is_pack {
-            disk.remove(&self.id.file_name())?;
-        } else if self.recycle {
-            disk.recycle(&self.id.file_name())?;
-        } else {
-            disk.remove(&self.id.file_name())?;
-            disk.remove(names::SPARE)?;
+        for &id in &self.ids {
+            if self.recycled == Some(id) {
+                disk.recycle(&id.file_name())?;
+            } else {
+                disk.remove(&id.file_name())?;
+            }
+            if self.recycled.is_none() && !id.is_pack {
+                disk.remove(names::SPARE)?;
+            }
+            disk.remove(&id.index_name())?;
         }
-        disk.remove(&self.id.index_name())?;
         let mut unused = self.old_trims_files.iter().filter(|number| **number != whole_trims.file);
         unused.try_for_each(|number| disk.remove(&names::trims_name(*number)))?;
         Ok(BackgroundOutcome::Deleted(whole_trims))

@@ -13,6 +13,8 @@ use crate::job::background::{BackgroundJob, BackgroundOutcome};
 const MEASURE_MS: u64 = 1000;
 /// The usual time between two calls of [`Store::maintain`].
 const USUAL_STEP_MS: u64 = 100;
+/// Bounds how long a deletion waits behind one job of indexes.
+const MAX_INDEXED_SEGMENTS: usize = 8;
 
 #[derive(Debug, Default)]
 pub struct BackgroundScheduler {
@@ -65,8 +67,8 @@ impl Store {
             .plan_deletion()
             .or_else(|| self.plan_state_files())
             .or_else(|| self.plan_installs())
-            .or_else(|| self.plan_index())
-            .or_else(|| self.plan_trim_scan());
+            .or_else(|| self.plan_rescan())
+            .or_else(|| self.plan_indexes_and_trim_scans());
         let background_job =
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
         let background_job =
@@ -76,19 +78,28 @@ impl Store {
         Some(JobKind::Background(background_job, std::mem::take(&mut self.background.filed)))
     }
 
-    fn plan_index(&self) -> Option<BackgroundJob> {
+    fn plan_rescan(&self) -> Option<BackgroundJob> {
+        let mut rolled = self.catalog.segments.values().filter(|it| it.rolled.is_some());
+        let damaged = rolled.find(|it| it.index_is_damaged && !it.id.is_pack);
+        damaged.map(|segment| self.rescan_job(segment))
+    }
+
+    /// Each job waits for a round of the server, and rounds grow long just when the log grows fastest. So one job takes
+    /// all of this work, as a group commit does. See journal/bug-2740.
+    fn plan_indexes_and_trim_scans(&mut self) -> Option<BackgroundJob> {
+        let mut jobs = Vec::from_iter(self.plan_indexes().take(MAX_INDEXED_SEGMENTS));
+        jobs.extend(self.plan_trim_scans());
+        (!jobs.is_empty()).then_some(BackgroundJob::Several(jobs))
+    }
+
+    fn plan_indexes(&self) -> impl Iterator<Item = BackgroundJob> {
         // On a full disk the space is better left to the log.
         let has_room = !self.writer.is_stuck() && self.space_tracker.capacity.free_bytes > 0;
-        self.catalog.segments.values().filter(|segment| !segment.id.is_pack).find_map(|segment| {
+        let segments = self.catalog.segments.values().filter(|it| !it.id.is_pack && !it.is_partly_read);
+        segments.filter_map(move |segment| {
             let (id, (rolled_ms, lsn)) = (segment.id, segment.rolled?);
-            if segment.index_is_damaged {
-                Some(self.rescan_job(segment))
-            } else if segment.is_partly_read {
-                None
-            } else {
-                let ready = segment.index_bytes.is_none() && lsn <= self.writer.durable && has_room;
-                ready.then(|| BackgroundJob::Index { id, rolled_ms, extents: segment.extents.clone() })
-            }
+            let ready = segment.index_bytes.is_none() && lsn <= self.writer.durable && has_room;
+            ready.then(|| BackgroundJob::Index { id, rolled_ms, extents: segment.extents.clone() })
         })
     }
 
@@ -111,11 +122,19 @@ impl Store {
 
     pub(super) fn handle_background_job(&mut self, finished: BackgroundOutcome, capacity: Option<Capacity>) {
         (self.background.in_flight, self.retention.deleting) = (false, false);
-        // What was postponed waits for the next maintenance, or it would spin.
-        self.background.due = !matches!(finished, BackgroundOutcome::Postponed);
+        self.background.due = true;
         self.space_tracker.capacity = capacity.unwrap_or(self.space_tracker.capacity);
+        self.handle_outcome(finished);
+    }
+
+    fn handle_outcome(&mut self, finished: BackgroundOutcome) {
         match finished {
-            BackgroundOutcome::Nothing | BackgroundOutcome::Postponed => {}
+            BackgroundOutcome::Nothing => {}
+            // It waits for the next maintenance, or it would spin.
+            BackgroundOutcome::Postponed => self.background.due = false,
+            BackgroundOutcome::Several(outcomes) => {
+                outcomes.into_iter().for_each(|it| self.handle_outcome(it))
+            }
             BackgroundOutcome::AttachmentWritten(id, bytes) => {
                 self.attachments.handle_written(id, bytes);
                 self.totals.written_bytes += bytes;
@@ -128,7 +147,7 @@ impl Store {
             BackgroundOutcome::Indexed { number, extents, index_bytes } => {
                 let segment = self.catalog.segment(number);
                 segment.index_bytes = Some(index_bytes);
-                self.background.filed = std::mem::replace(&mut segment.extents, extents);
+                self.background.filed.extend(std::mem::replace(&mut segment.extents, extents));
                 self.totals.written_bytes += index_bytes;
                 self.count_rolled_bytes();
             }

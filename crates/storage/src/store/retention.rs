@@ -24,6 +24,9 @@ use crate::{Lsn, Trim};
 /// Bounds the time that one trim scan or one measurement takes from the protocol's thread.
 const MAX_PIECES: usize = 4096;
 
+/// Bounds how long freed space goes unnoticed, since it is measured only between jobs.
+const MAX_DELETED_SEGMENTS: usize = 8;
+
 #[derive(Debug, Default)]
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
@@ -32,8 +35,8 @@ pub struct Retention {
     pub regions: u8,
     requested: BTreeMap<Stream, TrimLimit>,
     trim_scanned: BTreeMap<Stream, Trim>,
-    /// A segment that is out of the catalog, and still on disk, with its size.
-    deletable: Option<(SegmentId, u64)>,
+    /// Segments that are out of the catalog, and still on disk, with their sizes.
+    deletable: Vec<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
     /// The last of them that this process wrote with every trim whole. The next may have only what has changed since.
@@ -175,13 +178,10 @@ impl Store {
         pieces().filter_map(sample).skip_while(|it| it.clock < expired).take(MAX_PIECES).collect()
     }
 
-    pub(super) fn plan_trim_scan(&mut self) -> Option<BackgroundJob> {
-        while let Some((stream, limit)) = self.retention.requested.pop_first() {
-            if let Some(trim_scan) = self.trim_scan_within(stream, limit) {
-                return Some(BackgroundJob::TrimScan(Box::new(trim_scan)));
-            }
-        }
-        None
+    pub(super) fn plan_trim_scans(&mut self) -> impl Iterator<Item = BackgroundJob> {
+        let requested = std::mem::take(&mut self.retention.requested).into_iter();
+        let trim_scans = requested.filter_map(|(stream, limit)| self.trim_scan_within(stream, limit));
+        trim_scans.map(|trim_scan| BackgroundJob::TrimScan(Box::new(trim_scan)))
     }
 
     fn trim_scan_within(&self, stream: Stream, limit: TrimLimit) -> Option<TrimScan> {
@@ -295,32 +295,33 @@ impl Store {
     pub(super) fn plan_deletion(&mut self) -> Option<BackgroundJob> {
         self.retention.replaced.retain(|(lsn, _)| *lsn > self.writer.durable);
         self.catalog.count_live_bytes();
-        if self.retention.deletable.is_none() {
+        if self.retention.deletable.is_empty() {
             let is_replaced = |number| self.retention.replaced.iter().any(|(_, other)| *other == number);
             let unused =
-                self.deletable_segments().find(|it| it.live_bytes == Some(0) && !is_replaced(it.id.number));
-            let number = unused?.id.number;
-            assert!(self.catalog.pieces_in(number).next().is_none(), "only an unused segment is deleted");
-            let segment = self.catalog.remove(number);
-            self.retention.deletable = Some((segment.id, segment.log_bytes));
+                self.deletable_segments().filter(|it| it.live_bytes == Some(0) && !is_replaced(it.id.number));
+            for number in Vec::from_iter(unused.map(|it| it.id.number).take(MAX_DELETED_SEGMENTS)) {
+                assert!(self.catalog.pieces_in(number).next().is_none(), "only an unused segment is deleted");
+                let segment = self.catalog.remove(number);
+                self.retention.deletable.push((segment.id, segment.log_bytes));
+            }
         }
-        if self.writer.is_stuck() && self.writer.is_writing() {
+        if self.retention.deletable.is_empty() || (self.writer.is_stuck() && self.writer.is_writing()) {
             return None;
         }
         self.retention.deleting = true;
         let trims = self.catalog.streams.iter().filter(|(_, log)| log.trim.index() > 0);
-        let (id, log_bytes) = self.retention.deletable?;
         // A log that is rolled for its age is not busy, and should give its space back.
         let is_busy = self.space_tracker.rolled_when_full && self.space() == Space::Plenty;
         // A file never shrinks, so one that a burst has stretched would stay large for ever.
-        let is_stretched = log_bytes > self.options.full_segment_bytes() / 4 * 5;
+        let max_bytes = self.options.full_segment_bytes() / 4 * 5;
+        let reusable = self.retention.deletable.iter().find(|(id, bytes)| !id.is_pack && *bytes <= max_bytes);
         if std::mem::take(&mut self.retention.was_lowered) {
             self.retention.whole_trims = None;
         }
         Some(BackgroundJob::Delete(Deletion {
-            id,
+            ids: self.retention.deletable.iter().map(|(id, _)| *id).collect(),
             whole_trims: self.retention.whole_trims.clone(),
-            recycle: is_busy && !is_stretched,
+            recycled: reusable.filter(|_| is_busy).map(|(id, _)| *id),
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
             new_trims_file: self.retention.next_trims_file(),
             old_trims_files: self.retention.trims_files.clone(),
@@ -331,7 +332,7 @@ impl Store {
         self.retention.trims_files = vec![whole_trims.file, self.retention.next_trims_file()];
         self.retention.trims_files.dedup();
         self.retention.whole_trims = Some(whole_trims);
-        self.retention.deletable = None;
+        self.retention.deletable.clear();
         // The deletion may have had to use its ballast.
         self.space_tracker.has_ballast = false;
         self.space_tracker.may_retry = true;

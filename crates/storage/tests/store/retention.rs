@@ -348,3 +348,34 @@ fn open_bug_a_checkpoint_writes_no_more_for_many_shards() {
     let (few, many) = (written_bytes(3), written_bytes(5000));
     assert!(many < 4 * few, "it wrote {many} bytes, and {few} with three shards");
 }
+
+/// BUG-2740. An overloaded server takes back one background job in each of its long rounds.
+#[test]
+fn retention_keeps_up_with_a_log_that_grows_by_a_segment_for_each_background_job() {
+    let mut rig = Rig::new(by_size());
+    let streams =
+        [1, 2].map(|origin| [0, 1, 2].map(|lane| Stream { lane: Lane(lane), origin: Origin(origin) }));
+    let (mut scratch, mut finished) = (Scratch::default(), None);
+    for round in 0..100_u64 {
+        if let Some(done) = finished.take() {
+            rig.store.handle_done(done).unwrap();
+        }
+        for &stream in streams.as_flattened() {
+            records(stream, round * 10 + 1..=round * 10 + 10).into_iter().for_each(|it| rig.store.add(it));
+            if let Some(trim) = rig.store.take_trim_scan(stream) {
+                rig.store.apply_trim(stream, &trim);
+            }
+            rig.store.request_trim_scan(stream, through(round.saturating_sub(7) * 10));
+        }
+        rig.roll();
+        while let Some(job) = rig.store.poll_job() {
+            let done = job.run(&rig.disk, &mut scratch);
+            match done.queue() {
+                JobQueue::Background => finished = Some(done),
+                _ => drop(rig.store.handle_done(done).unwrap()),
+            }
+        }
+        let segments = rig.files(".log").len();
+        assert!(segments <= 16, "round {round} has {segments} segments, over twice the 8 that are retained");
+    }
+}
