@@ -109,6 +109,8 @@ pub struct Segment {
     /// The size of the records that are still read from it. It is counted once the segment is rolled, and
     /// again whenever it may have fallen.
     pub live_bytes: Option<u64>,
+    /// When that was last counted.
+    pub counted_ms: u64,
     /// The size of some of its records in a pack, and their size as records. A segment's come from a sample.
     pub compression: Option<(u64, u64)>,
     /// Since when cutoffs may have passed more of it than `surviving` allows for.
@@ -343,7 +345,7 @@ impl Catalog {
         }
     }
 
-    pub fn count_live_bytes(&mut self) {
+    pub fn count_live_bytes(&mut self, wall_ms: u64) {
         let uncounted = self.segments.values().filter(|it| it.rolled.is_some() && it.live_bytes.is_none());
         let count = |segment: &Segment| {
             // A bundle can be written again only as a whole.
@@ -356,6 +358,7 @@ impl Catalog {
         for (number, bytes) in uncounted.map(count).collect::<Vec<_>>() {
             let segment = self.segment(number);
             (segment.live_bytes, segment.too_little_room_bytes) = (Some(bytes), None);
+            segment.counted_ms = wall_ms;
         }
     }
 

@@ -28,6 +28,9 @@ use crate::span::{ReadFault, Span};
 /// A trim leaves up to this many segments in part, so a store that far over `retain_bytes` is as it should be.
 const SLACK_SEGMENTS: u64 = 3;
 
+/// Trims come ten times a second, and about once a second under overload. After this long, they have stopped.
+const STOPPED_TRIM_MS: u64 = 2000;
+
 /// How many places of a segment are read to learn how well it compresses.
 const SAMPLES: u64 = 8;
 
@@ -137,7 +140,10 @@ impl Store {
             // The next trim is likely to take the rest. But the last records of an idle stream, or the new
             // ones on a rebuilt node, must not pin all that is trimmed for long. A busy log's trim passes through
             // the last quarter of every segment, so compacting that at once would rewrite a quarter of the log.
-            segment.packed_bytes() <= segment.disk_bytes() / 4 && self.is_due(segment)
+            let has_trim_stopped = self.wall_ms.abs_diff(segment.counted_ms) >= STOPPED_TRIM_MS;
+            segment.packed_bytes() <= segment.disk_bytes() / 4
+                && self.is_due(segment)
+                && (has_trim_stopped || self.is_cache_crowded())
         } else {
             self.is_due(segment)
         }

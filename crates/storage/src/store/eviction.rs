@@ -36,7 +36,7 @@ impl Store {
         kept_bytes: u64,
         limits: &BTreeMap<Stream, Stamp>,
     ) -> BTreeMap<Stream, Index> {
-        self.catalog.count_live_bytes();
+        self.catalog.count_live_bytes(self.wall_ms);
         // Compaction leaves a segment as it is unless that frees a fifth of it.
         let size = |it: &Segment| (it.packed_bytes() / 4 * 5).min(it.disk_bytes());
         let mut bytes = self.writer.segment_bytes() + self.catalog.segments.values().map(size).sum::<u64>();

@@ -294,7 +294,7 @@ impl Store {
 
     pub(super) fn plan_deletion(&mut self) -> Option<BackgroundJob> {
         self.retention.replaced.retain(|(lsn, _)| *lsn > self.writer.durable);
-        self.catalog.count_live_bytes();
+        self.catalog.count_live_bytes(self.wall_ms);
         if self.retention.deletable.is_empty() {
             let is_replaced = |number| self.retention.replaced.iter().any(|(_, other)| *other == number);
             let unused =
