@@ -56,6 +56,20 @@ impl FrameReceiver {
         limit_bytes: usize,
         mut deliver: impl FnMut(Bytes) -> Result<(), Malformed>,
     ) -> Poll<Result<usize, ConnectionError>> {
+        self.poll_receive_unverified(cx, source, limit_bytes, |prefix, message| {
+            prefix.verify(&message)?;
+            deliver(message)
+        })
+    }
+
+    /// The same, for a caller that [opens](Prefix::open) each message itself.
+    pub fn poll_receive_unverified(
+        &mut self,
+        cx: &mut Context,
+        source: &mut (impl AsyncRead + Unpin),
+        limit_bytes: usize,
+        mut deliver: impl FnMut(Prefix, Bytes) -> Result<(), Malformed>,
+    ) -> Poll<Result<usize, ConnectionError>> {
         let mut total = 0;
         while total < limit_bytes && self.failure.is_none() {
             match self.poll_read(cx, source, limit_bytes - total, &mut deliver) {
@@ -76,7 +90,7 @@ impl FrameReceiver {
         cx: &mut Context,
         source: &mut (impl AsyncRead + Unpin),
         limit_bytes: usize,
-        deliver: &mut impl FnMut(Bytes) -> Result<(), Malformed>,
+        deliver: &mut impl FnMut(Prefix, Bytes) -> Result<(), Malformed>,
     ) -> Poll<Result<usize, ConnectionError>> {
         if let Some((prefix, message)) = &mut self.unfinished
             && let missing @ IN_PLACE_BYTES.. = prefix.length - message.len()
@@ -96,7 +110,7 @@ impl FrameReceiver {
     fn absorb(
         &mut self,
         mut bytes: &[u8],
-        deliver: &mut impl FnMut(Bytes) -> Result<(), Malformed>,
+        deliver: &mut impl FnMut(Prefix, Bytes) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         while !bytes.is_empty() {
             if let Some((prefix, message)) = &mut self.unfinished {
@@ -116,10 +130,10 @@ impl FrameReceiver {
 
     fn deliver_if_whole(
         &mut self,
-        deliver: &mut impl FnMut(Bytes) -> Result<(), Malformed>,
+        deliver: &mut impl FnMut(Prefix, Bytes) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         match self.unfinished.take_if(|(prefix, message)| message.len() == prefix.length) {
-            Some((prefix, message)) => prefix.verify(&message).and_then(|()| deliver(message.into())),
+            Some((prefix, message)) => deliver(prefix, message.into()),
             None => Ok(()),
         }
     }

@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, Hash};
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 
+use crate::checksum::{checksum, extend, join};
 use crate::{BASE_VERSION, CLIENT_VERSION, PEER_VERSION, Schema, TooNew};
 
 /// Payloads at least this long are passed by reference. Copying a shorter one is cheaper.
@@ -24,11 +25,6 @@ const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
 pub struct Malformed(pub &'static str);
-
-/// The checksum used everywhere: CRC-32C.
-pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
 
 /// A value with a binary encoding.
 pub trait Wire: Sized {
@@ -162,6 +158,8 @@ pub fn take_u32(input: &mut &[u8]) -> Result<u32, Malformed> {
 #[derive(Debug)]
 pub struct Encoder {
     pub(crate) chunks: Vec<Bytes>,
+    /// The checksums that are known, each after its place in `chunks`.
+    sums: Vec<(usize, u32)>,
     pub(crate) open: BytesMut,
     version: u32,
     /// A variant that was written at a version that lacks it. Such bytes are never handed over.
@@ -170,7 +168,13 @@ pub struct Encoder {
 
 impl Default for Encoder {
     fn default() -> Self {
-        Self { chunks: Vec::new(), open: BytesMut::new(), version: BASE_VERSION, too_new: None }
+        Self {
+            chunks: Vec::new(),
+            sums: Vec::new(),
+            open: BytesMut::new(),
+            version: BASE_VERSION,
+            too_new: None,
+        }
     }
 }
 
@@ -232,7 +236,27 @@ impl Encoder {
         }
     }
 
-    /// The same, for bytes that cannot be shared.
+    /// The same, for bytes whose owner keeps their checksum.
+    pub(crate) fn raw_with_sum(&mut self, bytes: &Bytes, sum: impl FnOnce() -> u32) {
+        self.raw(bytes);
+        if bytes.len() >= SHARE_BYTES {
+            self.sums.push((self.chunks.len() - 1, sum()));
+        }
+    }
+
+    /// The checksum of all that has been encoded. It forgets those of the parts.
+    pub(crate) fn take_sum(&mut self) -> u32 {
+        let (mut known, mut sum) = (self.sums.drain(..).peekable(), 0);
+        for (place, chunk) in self.chunks.iter().enumerate() {
+            sum = match known.next_if(|(at, _)| *at == place) {
+                Some((_, own)) => join(sum, own, chunk.len()),
+                None => extend(sum, chunk),
+            };
+        }
+        extend(sum, &self.open)
+    }
+
+    /// Like [`Self::raw`], for bytes that cannot be shared.
     #[inline]
     pub fn copy(&mut self, bytes: &[u8]) {
         self.open.extend_from_slice(bytes);
@@ -256,6 +280,7 @@ impl Encoder {
     pub fn drain(&mut self) -> impl Iterator<Item = Bytes> + '_ {
         self.assert_readable();
         self.close_chunk();
+        self.sums.clear();
         self.chunks.drain(..)
     }
 
@@ -291,11 +316,22 @@ pub struct Decoder {
     is_labelled: bool,
     /// How much more memory the items of lists may take.
     room_bytes: usize,
+    /// The checksum of the first `summed_bytes`.
+    sum: u32,
+    summed_bytes: usize,
 }
 
 impl Decoder {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, at: 0, version: BASE_VERSION, is_labelled: false, room_bytes: usize::MAX }
+        Self {
+            bytes,
+            at: 0,
+            version: BASE_VERSION,
+            is_labelled: false,
+            room_bytes: usize::MAX,
+            sum: 0,
+            summed_bytes: 0,
+        }
     }
 
     #[inline]
@@ -340,6 +376,25 @@ impl Decoder {
     fn finish<T>(mut self, decode: impl FnOnce(&mut Self) -> Result<T, Malformed>) -> Result<T, Malformed> {
         let value = decode(&mut self)?;
         if self.remaining() > 0 { Err(Malformed("trailing bytes")) } else { Ok(value) }
+    }
+
+    /// Decodes a value that fills the input, and also returns the checksum of the input.
+    pub(crate) fn finish_with_sum<T: Wire>(mut self) -> (Result<T, Malformed>, u32) {
+        let value = T::decode(&mut self);
+        let sum = extend(self.sum, &self.bytes[self.summed_bytes..]);
+        (self.finish(|_| value), sum)
+    }
+
+    /// Decodes bytes, and returns their checksum too if they are long. They are not read again for the input's checksum.
+    pub(crate) fn bytes_with_sum(&mut self) -> Result<(Bytes, Option<u32>), Malformed> {
+        let bytes = Bytes::decode(self)?;
+        if bytes.len() < SHARE_BYTES {
+            return Ok((bytes, None));
+        }
+        let before = extend(self.sum, &self.bytes[self.summed_bytes..self.at - bytes.len()]);
+        let own = checksum(&bytes);
+        (self.sum, self.summed_bytes) = (join(before, own, bytes.len()), self.at);
+        Ok((bytes, Some(own)))
     }
 
     pub fn remaining(&self) -> usize {

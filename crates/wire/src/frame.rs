@@ -7,9 +7,8 @@
 //! TCP's own checksum is too weak to trust with a ledger.
 
 use bytes::{Buf, Bytes, BytesMut};
-use crc_fast::{CrcAlgorithm, Digest};
 
-use crate::{BASE_VERSION, Encoder, Malformed, TooNew, Wire, checksum};
+use crate::{BASE_VERSION, Decoder, Encoder, Malformed, TooNew, Wire, checksum};
 
 pub const PREFIX_BYTES: usize = 8;
 
@@ -39,16 +38,9 @@ impl Framer {
             self.message = Encoder::default();
             return Err(too_new);
         }
+        let sum = self.message.take_sum();
         let Encoder { chunks, open, .. } = &mut self.message;
         let length = chunks.iter().map(Bytes::len).sum::<usize>() + open.len();
-        let sum = if chunks.is_empty() {
-            checksum(open)
-        } else {
-            let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-            chunks.iter().for_each(|chunk| digest.update(chunk));
-            digest.update(open);
-            digest.finalize() as u32
-        };
         if self.frames.open.capacity() < PREFIX_BYTES + open.len() {
             self.frames.open.reserve(SHARED_BUFFER_BYTES.max(PREFIX_BYTES + open.len()));
         }
@@ -87,6 +79,10 @@ pub struct Prefix {
 }
 
 impl Prefix {
+    pub fn of(message: &[u8]) -> Self {
+        Self { length: message.len(), sum: checksum(message) }
+    }
+
     pub fn parse(bytes: &[u8; PREFIX_BYTES], max_bytes: usize) -> Result<Self, Malformed> {
         let mut bytes = &bytes[..];
         let (length, sum) = (bytes.get_u32_le() as usize, bytes.get_u32_le());
@@ -98,7 +94,17 @@ impl Prefix {
     }
 
     pub fn verify(self, message: &[u8]) -> Result<(), Malformed> {
-        if checksum(message) == self.sum { Ok(()) } else { Err(Malformed("a frame fails its checksum")) }
+        self.compare(checksum(message))
+    }
+
+    /// Verifies a message as it decodes it, so that one pass also gives each of its records its own checksum.
+    pub fn open<T: Wire>(self, message: Bytes) -> Result<T, Malformed> {
+        let (value, sum) = Decoder::new(message).finish_with_sum();
+        self.compare(sum).and(value)
+    }
+
+    fn compare(self, sum: u32) -> Result<(), Malformed> {
+        if sum == self.sum { Ok(()) } else { Err(Malformed("a frame fails its checksum")) }
     }
 }
 
@@ -114,4 +120,37 @@ pub fn take(buffer: &mut BytesMut, max_bytes: usize) -> Result<Front, Malformed>
     buffer.advance(PREFIX_BYTES);
     let message = buffer.split_to(prefix.length).freeze();
     prefix.verify(&message).map(|()| Front::Message(message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ChunksBuilder, Header, Record, Shard, Stamp};
+
+    #[test]
+    fn a_frame_of_records_has_the_checksum_of_all_its_bytes() {
+        let records = Vec::from([3000, 10, 2500, 20].map(|bytes| {
+            let mut chunks = ChunksBuilder::default();
+            chunks.add(Shard(1), Stamp::ZERO, None, vec![7; bytes].into());
+            Record::build(Header::default(), b"changes", &mut chunks)
+        }));
+        let mut framer = Framer::default();
+        for message in [(5_u64, records.clone()), (6, records[1..].to_vec())] {
+            framer.push(&message);
+            let frame = Vec::from_iter(framer.drain().flatten());
+            let (prefix, body) = frame.split_first_chunk().unwrap();
+            let prefix = Prefix::parse(prefix, MAX_FRAME_BYTES).unwrap();
+            assert_eq!(prefix.verify(body), Ok(()));
+
+            let open = |body: Vec<u8>| prefix.open::<(u64, Vec<Record>)>(body.into());
+            let opened = open(body.to_vec()).unwrap();
+            assert_eq!(opened, message);
+            assert!(opened.1.iter().all(|record| record.sum() == checksum(record.bytes())));
+            for at in 0..body.len() {
+                let mut damaged = body.to_vec();
+                damaged[at] ^= 1 << (at % 8);
+                assert_eq!(open(damaged), Err(Malformed("a frame fails its checksum")));
+            }
+        }
+    }
 }

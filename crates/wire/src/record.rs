@@ -10,8 +10,8 @@
 
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -212,6 +212,7 @@ struct Parsed {
     topics_at: usize,
     /// It is made as the bytes are checked or written. Later they are cold, and each chunk's header is a cache miss.
     outline: Box<[ChunkOutline]>,
+    sum: OnceLock<u32>,
     is_original: AtomicBool,
 }
 
@@ -334,12 +335,18 @@ impl Record {
             chunks_at,
             topics_at,
             outline,
+            sum: OnceLock::new(),
             is_original: AtomicBool::new(false),
         }))
     }
 
     /// Checks the record's structure. The frame or disk item around it vouches for its contents.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        Self::parse_with_sum(bytes, None)
+    }
+
+    /// The same, for a caller that may have just computed its [checksum](Self::sum).
+    pub fn parse_with_sum(bytes: Bytes, sum: Option<u32>) -> Result<Self, Malformed> {
         let mut input = &bytes[..];
         let header = Header::take_with(&mut input, |encoded| bytes.slice_ref(encoded))?;
         let length = take_u32(&mut input)? as usize;
@@ -356,6 +363,7 @@ impl Record {
             chunks_at,
             topics_at,
             outline,
+            sum: sum.map_or_else(OnceLock::new, OnceLock::from),
             is_original: AtomicBool::new(false),
         })))
     }
@@ -402,6 +410,11 @@ impl Record {
 
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
+    }
+
+    /// The checksum of [`Self::bytes`]. It is computed once, usually as the record is received.
+    pub fn sum(&self) -> u32 {
+        *self.0.sum.get_or_init(|| checksum(&self.0.bytes))
     }
 
     /// What the record does to its lane's state. Only the protocol looks inside.
@@ -478,11 +491,13 @@ fn outline_sum(encoded_chunks: &[u8]) -> [u8; 4] {
 /// A bucket's objects store records in this encoding, so it cannot change.
 impl Wire for Record {
     fn encode(&self, out: &mut crate::Encoder) {
-        self.0.bytes.encode(out);
+        out.varint(self.0.bytes.len() as u64);
+        out.raw_with_sum(&self.0.bytes, || self.sum());
     }
 
     fn decode(input: &mut crate::Decoder) -> Result<Self, Malformed> {
-        Self::parse(Bytes::decode(input)?)
+        let (bytes, sum) = input.bytes_with_sum()?;
+        Self::parse_with_sum(bytes, sum)
     }
 }
 

@@ -12,6 +12,7 @@ use sennit::{AppendKey, Retain, Start};
 use sennit_checker::HistoryReader;
 use sennit_node::{LinkHeader, NodeConfig, PeerFrame};
 use sennit_protocol::{PeerMessage, stored};
+use sennit_wire::frame::Prefix;
 use sennit_wire::frame::{self, Front, MAX_FRAME_BYTES};
 use sennit_wire::{
     Bookmark, Cluster, Context, Greeting, Hello, Record, Request, Response, ShardRanges, Stamp, Token, Wire,
@@ -45,7 +46,7 @@ pub const TARGETS: &[Target] = targets! {
     "request", 130, raw, value::<Request>;
     "response", 110, sealed, value::<Response>;
     "peer", 130, sealed, value::<PeerMessage>;
-    "parcel", 20, raw, |bytes| PeerFrame::<Vec<PeerMessage>>::open(bytes.clone()).is_ok();
+    "parcel", 20, raw, |bytes| PeerFrame::<Vec<PeerMessage>>::open(Prefix::of(bytes), bytes.clone()).is_ok();
     "record", 70, sealed, record;
     "changes", 50, raw, stored::changes;
     "state", 20, raw, stored::state;

@@ -1,7 +1,7 @@
 //! A peer message as it travels: as it is, or compressed.
 
 use bytes::Bytes;
-use sennit_wire::frame::MAX_FRAME_BYTES;
+use sennit_wire::frame::{MAX_FRAME_BYTES, Prefix};
 use sennit_wire::{Decoder, Encoder, Malformed, Wire};
 
 /// A smaller message is not worth compressing, and says little about those that follow.
@@ -43,10 +43,10 @@ impl Compressor {
 }
 
 impl<Message: Wire> PeerFrame<Message> {
-    /// Takes the message out of a frame, and says how much memory it holds.
-    pub fn open(frame: Bytes) -> Result<(Message, usize), Malformed> {
+    /// Verifies a frame, takes the message out of it, and says how much memory it holds.
+    pub fn open(prefix: Prefix, frame: Bytes) -> Result<(Message, usize), Malformed> {
         let frame_bytes = frame.len();
-        let (length, compressed) = match Self::from_bytes(frame)? {
+        let (length, compressed) = match prefix.open(frame)? {
             Self::Plain(message) => return Ok((message, frame_bytes)),
             Self::Compressed { length, bytes } => (length as usize, bytes),
         };
@@ -86,9 +86,14 @@ mod tests {
     use super::*;
     use crate::resources::random;
 
+    fn send(frame: &PeerFrame<Bytes>) -> Result<(Bytes, usize), Malformed> {
+        let bytes = frame.to_bytes();
+        PeerFrame::open(Prefix::of(&bytes), bytes)
+    }
+
     fn is_packed(compressor: &mut Compressor, message: &Bytes) -> bool {
         let frame = compressor.compress(message.clone());
-        assert_eq!(PeerFrame::<Bytes>::open(frame.to_bytes()).unwrap().0, message);
+        assert_eq!(send(&frame).unwrap().0, message);
         matches!(frame, PeerFrame::Compressed { .. })
     }
 
@@ -107,7 +112,7 @@ mod tests {
         let bytes = Bytes::from(lz4_flex::block::compress(&Bytes::from(vec![0; 5000]).to_bytes()));
         for length in [0, 100, 5003, 200 << 20, u32::MAX] {
             let frame = PeerFrame::<Bytes>::Compressed { length, bytes: bytes.clone() };
-            assert!(PeerFrame::<Bytes>::open(frame.to_bytes()).is_err());
+            assert!(send(&frame).is_err());
         }
     }
 }

@@ -102,11 +102,11 @@ async fn receive(
     loop {
         let (mut inputs, mut held_bytes) = (Vec::new(), 0);
         let read = poll_fn(|cx| {
-            receiver.poll_receive(cx, &mut *connection.socket(), TURN_BYTES, |frame| {
+            receiver.poll_receive_unverified(cx, &mut *connection.socket(), TURN_BYTES, |prefix, frame| {
                 if frame == LinkProbe::BYTES {
-                    return Ok(());
+                    return prefix.verify(&frame);
                 }
-                let (message, bytes) = PeerFrame::open(frame)?;
+                let (message, bytes) = PeerFrame::open(prefix, frame)?;
                 held_bytes += bytes + size_of::<Input>();
                 inputs.push(Input::Peer { from, message });
                 Ok(())

@@ -141,8 +141,11 @@ impl ItemHeader {
         }
         // A copy, so that a record which lives long does not pin the buffer that it was read into.
         let body = Bytes::copy_from_slice(body);
-        let record =
-            |body| Record::parse(body).ok().filter(|record| (1..MAX_NUMBER).contains(&record.index()));
+        let record = |body| {
+            Record::parse_with_sum(body, Some(self.body_sum))
+                .ok()
+                .filter(|record| (1..MAX_NUMBER).contains(&record.index()))
+        };
         match self.kind {
             ItemKind::Staged => record(body).filter(|record| !record.is_bundle()).map(Item::Staged),
             ItemKind::History => record(body).map(Item::History),

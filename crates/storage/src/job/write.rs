@@ -68,7 +68,10 @@ fn encode(batch: &WriteBatch, buffer: &mut [u8]) {
             kind,
             in_checkpoint: number < batch.checkpoint_items,
             body_bytes: (end - body_at) as u32,
-            body_sum: checksum(&buffer[body_at..end]),
+            body_sum: match body {
+                ItemBody::Record(_, record, _) => record.sum(),
+                ItemBody::Meta(_) => checksum(&buffer[body_at..end]),
+            },
         };
         let offset = batch.offset + start as u64;
         buffer[start..body_at].copy_from_slice(&header.encode(batch.segment.salt, offset));
