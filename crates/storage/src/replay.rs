@@ -11,7 +11,7 @@ use bytes::Bytes;
 use sennit_wire::{Index, Lane, Origin, Position, Record, RegionSettings, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
-use crate::format::index::{Location, Outline, Row};
+use crate::format::index::{Location, Row};
 use crate::format::item::{Item, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::format::scan::{Scanned, Scanner};
@@ -301,9 +301,7 @@ impl LogReplay {
 }
 
 pub fn place(id: SegmentId, location: Location, record: Record) -> Placed {
-    let outline = Outline::default();
-    outline.fill(&record);
-    Placed { record, segment: id.number, row: Row { location, outline }, lsn: Lsn::default() }
+    Placed { row: Row::new(location, &record), record, segment: id.number, lsn: Lsn::default() }
 }
 
 fn identify(record: &Record) -> (Lane, Position) {

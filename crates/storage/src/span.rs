@@ -149,9 +149,7 @@ impl Span {
         match &self.extent.table {
             ExtentTable::Draft(draft) => {
                 for row in &draft.rows[self.row(self.first)..=self.row(self.last)] {
-                    row.chunks()
-                        .ok_or(ReadFault::Passing)?
-                        .for_each(|(_, chunk)| each(chunk.shard, chunk.newest));
+                    row.chunks().for_each(|(_, chunk)| each(chunk.shard, chunk.newest));
                 }
             }
             ExtentTable::Filed(table) => {
@@ -177,10 +175,7 @@ impl Span {
         match &self.extent.table {
             ExtentTable::Draft(draft) => {
                 for row in rows {
-                    let chunks = draft.rows[row]
-                        .chunks()
-                        .ok_or(ReadFault::Passing)?
-                        .filter(|(_, chunk)| wanted(chunk.shard));
+                    let chunks = draft.rows[row].chunks().filter(|(_, chunk)| wanted(chunk.shard));
                     postings.extend(chunks.map(|(offset, chunk)| Posting {
                         row: row as u32,
                         offset,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use sennit_wire::{Encoder, Record, Wire};
 
 use crate::format::BLOCK_BYTES;
-use crate::format::index::{Location, Outline, Row};
+use crate::format::index::{Location, Row};
 use crate::format::item::{ItemKind, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::tail::Placed;
@@ -31,7 +31,7 @@ pub struct Lsn(u64);
 
 #[derive(Debug)]
 pub enum ItemBody {
-    Record(ItemKind, Record, Outline),
+    Record(ItemKind, Record),
     Meta(Vec<Bytes>),
 }
 
@@ -121,10 +121,8 @@ impl LogWriter {
     }
 
     pub fn put_record(&mut self, kind: ItemKind, record: Record) -> Placed {
-        let outline = Outline::default();
-        let (segment, location) =
-            self.put(record.bytes().len(), ItemBody::Record(kind, record.clone(), outline.clone()));
-        Placed { record, segment, row: Row { location, outline }, lsn: self.written }
+        let (segment, location) = self.put(record.bytes().len(), ItemBody::Record(kind, record.clone()));
+        Placed { row: Row::new(location, &record), record, segment, lsn: self.written }
     }
 
     pub fn put_meta(&mut self, meta: &MetaRecord) {

@@ -9,6 +9,7 @@
 //! can be understood without those before it.
 
 use std::fmt;
+use std::num::NonZeroU64;
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -211,7 +212,7 @@ struct Parsed {
     chunks_at: usize,
     topics_at: usize,
     /// It is made as the bytes are checked or written. Later they are cold, and each chunk's header is a cache miss.
-    outline: Box<[ChunkOutline]>,
+    outline: Arc<[ChunkOutline]>,
     sum: OnceLock<u32>,
     is_original: AtomicBool,
 }
@@ -221,23 +222,26 @@ struct Parsed {
 pub struct ChunkOutline {
     pub shard: Shard,
     pub newest: Stamp,
-    total: u64,
-    has_total: bool,
-    at: u32,
+    /// One more than the total, so that none takes no more room.
+    total: Option<NonZeroU64>,
+    /// The checksum that the chunk carries.
+    pub sum: u32,
+    /// Where it begins in [`Record::bytes`].
+    pub at: u32,
 }
 
 impl ChunkOutline {
     /// See [`ShardChunk::total`].
     pub fn total(&self) -> Option<u64> {
-        self.has_total.then_some(self.total)
+        self.total.map(|total| total.get() - 1)
     }
 
-    fn of_all(record: &[u8], mut at: usize) -> Result<Box<[Self]>, Malformed> {
-        let mut outline = SmallVec::<[Self; 32]>::new();
+    fn of_all(record: &[u8], mut at: usize) -> Result<Arc<[Self]>, Malformed> {
+        let mut outline = SmallVec::<[Self; 64]>::new();
         for chunk in chunks(&record[at..]) {
-            let ShardChunk { shard, newest, total, bytes, .. } = chunk?;
-            let (total, has_total) = (total.unwrap_or(0), total.is_some());
-            outline.push(Self { shard, newest, total, has_total, at: at as u32 });
+            let chunk @ ShardChunk { shard, newest, total, bytes, .. } = chunk?;
+            let total = total.map(|total| NonZeroU64::MIN.saturating_add(total));
+            outline.push(Self { shard, newest, total, sum: chunk.sum(), at: at as u32 });
             at += bytes.len();
         }
         Ok(outline[..].into())
@@ -472,6 +476,11 @@ impl Record {
     /// Its chunks' headers, in shard order. This is far cheaper than [`Self::chunks`].
     pub fn outline(&self) -> &[ChunkOutline] {
         &self.0.outline
+    }
+
+    /// The same, to be kept for longer than the record.
+    pub fn shared_outline(&self) -> Arc<[ChunkOutline]> {
+        self.0.outline.clone()
     }
 }
 

@@ -16,13 +16,13 @@
 //! Until the file is written, an extent's table is a [`Draft`] in memory.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sennit_wire::{
-    Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, put_varint, take_number, take_u32,
-    take_varint,
+    ChunkOutline, Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, put_varint, take_number,
+    take_u32, take_varint,
 };
 
 use super::item::HEADER_BYTES;
@@ -55,11 +55,6 @@ impl Location {
     }
 }
 
-/// A record's chunks. The job that writes the record fills this in, so that the protocol's thread
-/// never has to walk them.
-#[derive(Clone, Debug, Default)]
-pub struct Outline(Arc<OnceLock<Box<[OutlinedChunk]>>>);
-
 #[derive(Clone, Copy, Debug)]
 pub struct OutlinedChunk {
     pub shard: Shard,
@@ -68,34 +63,23 @@ pub struct OutlinedChunk {
     pub newest: Stamp,
 }
 
-impl Outline {
-    pub fn fill(&self, record: &Record) {
-        let chunks = record.chunks();
-        let chunks = chunks.map(|chunk| OutlinedChunk {
-            shard: chunk.shard,
-            length: chunk.bytes.len() as u32,
-            sum: chunk.sum(),
-            newest: chunk.newest,
-        });
-        self.0.get_or_init(|| chunks.collect());
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Row {
     pub location: Location,
-    pub outline: Outline,
+    outline: Arc<[ChunkOutline]>,
 }
 
 impl Row {
-    /// Each chunk and its offset in the segment, once the record has been written.
-    pub fn chunks(&self) -> Option<impl Iterator<Item = (u64, &OutlinedChunk)>> {
-        let chunks = self.outline.0.get()?;
-        let mut end = self.location.end() - chunks.iter().map(|chunk| u64::from(chunk.length)).sum::<u64>();
-        Some(chunks.iter().map(move |chunk| {
-            end += u64::from(chunk.length);
-            (end - u64::from(chunk.length), chunk)
-        }))
+    pub fn new(location: Location, record: &Record) -> Self {
+        Self { location, outline: record.shared_outline() }
+    }
+
+    /// Each chunk and its offset in the segment.
+    pub fn chunks(&self) -> impl Iterator<Item = (u64, OutlinedChunk)> {
+        self.outline.iter().enumerate().map(|(place, &ChunkOutline { shard, newest, sum, at, .. })| {
+            let end = self.outline.get(place + 1).map_or(self.location.body_bytes, |next| next.at);
+            (self.location.body_at() + u64::from(at), OutlinedChunk { shard, length: end - at, sum, newest })
+        })
     }
 }
 
@@ -262,7 +246,7 @@ fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
         put_varint(&mut locations, row.location.offset - end);
         put_varint(&mut locations, row.location.body_bytes.into());
         end = row.location.end();
-        for (offset, chunk) in row.chunks().expect("a segment is written before its index") {
+        for (offset, chunk) in row.chunks() {
             let (newest, previous, encoded) = by_shard.entry(chunk.shard).or_default();
             put_varint(encoded, (number - previous.row).into());
             put_varint(encoded, offset - previous.offset);

@@ -55,7 +55,7 @@ fn encode(batch: &WriteBatch, buffer: &mut [u8]) {
     let mut end = 0;
     for (number, body) in batch.bodies.iter().enumerate() {
         let (kind, fragments) = match body {
-            ItemBody::Record(kind, record, _) => (*kind, slice::from_ref(record.bytes())),
+            ItemBody::Record(kind, record) => (*kind, slice::from_ref(record.bytes())),
             ItemBody::Meta(fragments) => (ItemKind::MetaRecord, &fragments[..]),
         };
         let (start, body_at) = (end, end + HEADER_BYTES);
@@ -69,15 +69,12 @@ fn encode(batch: &WriteBatch, buffer: &mut [u8]) {
             in_checkpoint: number < batch.checkpoint_items,
             body_bytes: (end - body_at) as u32,
             body_sum: match body {
-                ItemBody::Record(_, record, _) => record.sum(),
+                ItemBody::Record(_, record) => record.sum(),
                 ItemBody::Meta(_) => checksum(&buffer[body_at..end]),
             },
         };
         let offset = batch.offset + start as u64;
         buffer[start..body_at].copy_from_slice(&header.encode(batch.segment.salt, offset));
-        if let ItemBody::Record(_, record, outline) = body {
-            outline.fill(record);
-        }
     }
     buffer[end..].fill(0);
 }
