@@ -97,6 +97,15 @@ impl Stripe {
             _permit,
         }
     }
+
+    /// Returns how much the socket takes at once. After an error, writing the rest will fail too.
+    fn offer(&mut self, cx: &mut Context, slices: &[IoSlice]) -> usize {
+        let Poll::Ready(Ok(bytes)) = Pin::new(&mut self.socket).poll_write_vectored(cx, slices) else {
+            return 0;
+        };
+        (self.needs_flush, self.was_used) = (true, true);
+        bytes
+    }
 }
 
 impl StripedStream {
@@ -329,28 +338,31 @@ impl StripedStream {
     fn poll_direct(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
         if self.poll_socket(cx, 0, into)?.is_pending() {
-            return self.poll_striped(cx, 1);
+            return self.poll_striped(cx, 1, into);
         }
         let end = before + self.reassembler.skip_direct(&into.filled()[before..]);
-        let handled = self.handle_bytes(0, &into.filled()[end..]);
+        let handled = self.handle_bytes(0, &into.filled()[end..], &mut ReadBuf::new(&mut []));
         into.set_filled(end);
         Poll::Ready(handled)
     }
 
-    /// Reads each connection from `first` on that has room into the reassembler. It is pending if all of them are.
-    fn poll_striped(&mut self, cx: &mut Context, first: usize) -> Poll<io::Result<()>> {
+    /// Reads each connection from `first` on that has room. It is pending if all of them are.
+    ///
+    /// A burst is spread over the connections in their order, so in that order most of it need not be buffered.
+    fn poll_striped(&mut self, cx: &mut Context, first: usize, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let mut polled = Poll::Pending;
-        for index in (first..self.connections.len()).rev() {
+        for index in first..self.connections.len() {
             let room @ 1.. = self.reassembler.room(index) else { continue };
             let read = READ_BUFFER.with_borrow_mut(|buffer| {
                 let mut buffer = ReadBuf::new(&mut buffer[..room]);
                 ready!(self.poll_socket(cx, index, &mut buffer))?;
-                Poll::Ready(self.handle_bytes(index, buffer.filled()))
+                Poll::Ready(self.handle_bytes(index, buffer.filled(), into))
             });
             match read {
                 Poll::Pending => continue,
                 Poll::Ready(Err(_)) if self.connections[index].state == StripeState::Opening => {
-                    self.remove(index)
+                    self.remove(index);
+                    return Poll::Ready(Ok(()));
                 }
                 Poll::Ready(read) => read?,
             }
@@ -359,9 +371,9 @@ impl StripedStream {
         polled
     }
 
-    fn handle_bytes(&mut self, index: usize, bytes: &[u8]) -> io::Result<()> {
+    fn handle_bytes(&mut self, index: usize, bytes: &[u8], into: &mut ReadBuf) -> io::Result<()> {
         let mut signals = Vec::new();
-        self.reassembler.push(index, bytes, &mut signals).map_err(invalid)?;
+        self.reassembler.push(index, bytes, into, &mut signals).map_err(invalid)?;
         for signal in signals {
             match signal {
                 Signal::Congested { bytes_per_s } => {
@@ -419,7 +431,7 @@ impl AsyncRead for StripedStream {
             stream.ending = match ready!(if is_direct {
                 stream.poll_direct(cx, into)
             } else {
-                stream.poll_striped(cx, 0)
+                stream.poll_striped(cx, 0, into)
             }) {
                 Ok(()) => None,
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => Some(Ok(())),
@@ -452,7 +464,7 @@ impl AsyncWrite for StripedStream {
             return Poll::Ready(Ok(bytes));
         }
         stream.write_unsent(cx)?;
-        match stream.striper.push(now(), slices) {
+        match stream.striper.push(now(), slices, |index, chunk| stream.connections[index].offer(cx, chunk)) {
             0 => Poll::Pending,
             bytes => Poll::Ready(stream.write_unsent(cx).map(|()| bytes)),
         }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::BufMut;
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{Malformed, Wire, checksum};
 use smallvec::SmallVec;
@@ -124,10 +125,12 @@ impl Reassembler {
     }
 
     /// Takes bytes that were read from a connection, and adds the signals among them to `signals`.
+    /// Those that come next in the stream go to `reader`, as far as it has room. The rest wait for [`Self::pop`].
     pub fn push(
         &mut self,
         connection: usize,
         mut bytes: &[u8],
+        reader: &mut impl BufMut,
         signals: &mut Vec<Signal>,
     ) -> Result<(), Malformed> {
         let (is_first, connection) = (connection == 0, &mut self.connections[connection]);
@@ -140,7 +143,15 @@ impl Reassembler {
                 }
                 ParserState::Body { missing_bytes } => {
                     let (body, rest) = bytes.split_at(missing_bytes.min(bytes.len()));
-                    connection.buffer(body);
+                    let is_next = connection.offset == self.offset && connection.buffered.is_empty();
+                    let (now, later) =
+                        body.split_at(if is_next { body.len().min(reader.remaining_mut()) } else { 0 });
+                    reader.put_slice(now);
+                    self.offset = self.offset.wrapping_add(now.len() as u32);
+                    connection.offset = connection.offset.wrapping_add(now.len() as u32);
+                    if !later.is_empty() {
+                        connection.buffer(later);
+                    }
                     connection.expect_body(missing_bytes - body.len());
                     bytes = rest;
                 }

@@ -11,9 +11,10 @@ use std::io::IoSlice;
 use std::mem::discriminant;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{Time, Wire, checksum};
+use smallvec::{SmallVec, smallvec};
 
 use super::{CHUNK_TAG, FrameBoundaries, MAX_CHUNK_BYTES, MAX_CONNECTIONS, SIGNAL_TAG, Signal, frame_bytes};
 
@@ -148,7 +149,14 @@ impl Striper {
     }
 
     /// Takes as much of `slices` as the connections have room for, and returns how much that was.
-    pub fn push(&mut self, now: Time, slices: &[IoSlice]) -> usize {
+    ///
+    /// A large chunk is first offered to `write`, with its connection. Only what that does not take is copied.
+    pub fn push(
+        &mut self,
+        now: Time,
+        slices: &[IoSlice],
+        mut write: impl FnMut(usize, &[IoSlice]) -> usize,
+    ) -> usize {
         let (mut source, chunk_bytes) = (WriteSlices::new(slices), self.refill(now));
         let total: usize = slices.iter().map(|slice| slice.len()).sum();
         let mut left = total;
@@ -158,14 +166,14 @@ impl Striper {
                     break;
                 }
                 let bytes = left.min(chunk_bytes).min(self.frames.step_bytes());
-                self.copy(&mut source, bytes, 0);
+                self.assign(0, &[], &mut source, bytes, &mut write);
                 self.is_in_direct_frame = !self.frames.is_at_boundary();
                 bytes
             } else {
                 let bytes = left.min(chunk_bytes);
                 let Some(connection) = self.choose(bytes) else { break };
-                self.connections[connection].put_header(CHUNK_TAG, bytes, self.offset);
-                self.copy(&mut source, bytes, connection);
+                let header = item_header(CHUNK_TAG, bytes, self.offset);
+                self.assign(connection, &header, &mut source, bytes, &mut write);
                 bytes
             };
             left -= bytes;
@@ -222,13 +230,28 @@ impl Striper {
         Some(self.turn)
     }
 
-    fn copy(&mut self, source: &mut WriteSlices, bytes: usize, connection: usize) {
-        let connection = &mut self.connections[connection];
-        connection.unsent.reserve(bytes);
+    /// Gives a connection the next `bytes` of the stream, after `header`.
+    fn assign(
+        &mut self,
+        index: usize,
+        header: &[u8],
+        source: &mut WriteSlices,
+        bytes: usize,
+        write: &mut impl FnMut(usize, &[IoSlice]) -> usize,
+    ) {
+        let mut pieces: SmallVec<[_; 16]> = smallvec![IoSlice::new(header)];
         source.take(bytes, |piece| {
             self.frames.pass(piece, frame_bytes);
-            connection.unsent.extend_from_slice(piece);
+            pieces.push(IoSlice::new(piece));
         });
+        let connection = &mut self.connections[index];
+        // Smaller chunks wait, so that several can share a system call.
+        let goes_at_once = connection.unsent.is_empty() && bytes >= MAX_UNSENT_BYTES;
+        let written_bytes = if goes_at_once { write(index, &pieces) } else { 0 };
+        let mut rest = &mut pieces[..];
+        IoSlice::advance_slices(&mut rest, written_bytes);
+        connection.unsent.reserve(header.len() + bytes - written_bytes);
+        rest.iter().for_each(|piece| connection.unsent.extend_from_slice(piece));
         self.offset = self.offset.wrapping_add(bytes as u32);
         connection.offset = self.offset;
     }
@@ -240,17 +263,15 @@ impl Outgoing {
         self.takes_chunks && self.unsent.len() < MAX_UNSENT_BYTES
     }
 
-    fn put_header(&mut self, tag: u8, body_bytes: usize, value: u32) {
-        self.unsent.reserve(PREFIX_BYTES + body_bytes);
-        self.unsent.put_u32_le(u32::from(tag) << 24 | body_bytes as u32);
-        self.unsent.put_u32_le(value);
-    }
-
     fn put_signal(&mut self, signal: Signal) {
         let body = signal.to_bytes();
-        self.put_header(SIGNAL_TAG, body.len(), checksum(&body));
+        self.unsent.extend_from_slice(&item_header(SIGNAL_TAG, body.len(), checksum(&body)));
         self.unsent.extend_from_slice(&body);
     }
+}
+
+fn item_header(tag: u8, body_bytes: usize, value: u32) -> [u8; PREFIX_BYTES] {
+    (u64::from(value) << 32 | u64::from(tag) << 24 | body_bytes as u64).to_le_bytes()
 }
 
 /// The slices of a vectored write, read from the front.
@@ -264,7 +285,7 @@ impl<'a> WriteSlices<'a> {
         Self { current: &[], rest: slices.iter() }
     }
 
-    fn take(&mut self, mut bytes: usize, mut each: impl FnMut(&[u8])) {
+    fn take(&mut self, mut bytes: usize, mut each: impl FnMut(&'a [u8])) {
         while bytes > 0 {
             if self.current.is_empty() {
                 self.current = self.rest.next().expect("no more is taken than the slices hold");

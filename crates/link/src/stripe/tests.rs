@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::io::IoSlice;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use fastrand::Rng;
 use sennit_wire::Time;
 use sennit_wire::frame::Framer;
@@ -27,6 +27,8 @@ struct Pipe {
     wires: Vec<VecDeque<u8>>,
     received: Vec<u8>,
     signals: Vec<Signal>,
+    /// How much a connection takes of a chunk that it is offered, and a reader of one that has just come.
+    at_once_bytes: usize,
 }
 
 impl Pipe {
@@ -48,7 +50,12 @@ impl Pipe {
         let (front, back) = bytes.split_at(bytes.len() / 3);
         let slices = [front, &[], back].map(IoSlice::new);
         if !self.striper.is_direct() {
-            return self.striper.push(now, &slices);
+            return self.striper.push(now, &slices, |connection, pieces| {
+                let (wire, offered) = (&mut self.wires[connection], pieces.iter().flat_map(|it| it.iter()));
+                let before = wire.len();
+                wire.extend(offered.take(self.at_once_bytes));
+                wire.len() - before
+            });
         }
         self.wires[0].extend(bytes);
         self.striper.record_direct(&slices, bytes.len());
@@ -72,7 +79,8 @@ impl Pipe {
             0
         };
         self.received.extend(&read[..direct]);
-        self.reassembler.push(connection, &read[direct..], &mut self.signals).unwrap();
+        let mut reader = (&mut self.received).limit(self.at_once_bytes);
+        self.reassembler.push(connection, &read[direct..], &mut reader, &mut self.signals).unwrap();
         bytes
     }
 
@@ -118,6 +126,7 @@ fn a_stream_arrives_in_order_whatever_its_connections_do() {
         while !left.is_empty() {
             now = now + Duration::from_micros(random.u64(..300));
             let (at, bytes) = (random.usize(..pipe.wires.len()), size(&mut random));
+            pipe.at_once_bytes = bytes * 31 % 70_000;
             match random.u32(..100) {
                 0..20 => left = &left[pipe.write(now, &left[..bytes.min(left.len())])..],
                 20..45 => _ = pipe.send(at, bytes),
@@ -205,7 +214,10 @@ fn a_receiver_that_takes_nothing_holds_little_of_the_senders_memory() {
 fn a_hostile_sender_gets_an_error() {
     let refuses = |bytes: &[u8]| {
         let mut reassembler = Reassembler::default();
-        reassembler.push(0, bytes, &mut Vec::new()).and_then(|()| reassembler.pop(100, |_| ())).is_err()
+        reassembler
+            .push(0, bytes, &mut Vec::new(), &mut Vec::new())
+            .and_then(|()| reassembler.pop(100, |_| ()))
+            .is_err()
     };
     assert!(!refuses(&[1, 0, 0, CHUNK_TAG, 0, 0, 0, 0, 7]));
     assert!(refuses(&[1, 0, 0, CHUNK_TAG, 9, 0, 0, 0, 7]), "it leaves a gap that nothing can fill");

@@ -146,7 +146,7 @@ async fn ask_for_ticket(raw: &mut Raw) -> JoinTicket {
     striper.send_signal(Signal::Congested { bytes_per_s: 1 });
     raw.write(striper.unsent(0)).await;
     loop {
-        reassembler.push(0, &raw.read().await, &mut signals).unwrap();
+        reassembler.push(0, &raw.read().await, &mut Vec::new(), &mut signals).unwrap();
         if let Some(Signal::Invitation(ticket)) = signals.pop() {
             return ticket;
         }
