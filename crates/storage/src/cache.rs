@@ -90,8 +90,12 @@ impl Cache {
         self.dropped += 1;
     }
 
+    pub fn oldest(&self) -> Option<Lsn> {
+        self.records.front().map(|(_, lsn)| *lsn)
+    }
+
     pub fn can_evict(&self, durable: Lsn) -> bool {
-        self.records.front().is_some_and(|(_, lsn)| *lsn <= durable)
+        self.oldest().is_some_and(|lsn| lsn <= durable)
     }
 
     /// Drops the oldest records until `bytes` are freed, or the next is not on disk yet.

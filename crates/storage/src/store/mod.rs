@@ -257,14 +257,19 @@ impl Store {
         record
     }
 
-    /// Evicts from the largest cache, so that a busy stream cannot push out the quiet ones.
+    /// Evicts the oldest records, since readers and senders lag by a time and not by a size. But each stream may keep half
+    /// of an equal share, so that a busy one cannot push out the quiet ones.
     fn evict(&mut self) {
         let (budget, durable) = (self.options.cache_bytes, self.writer.durable);
         while self.cached_bytes > budget {
             self.cached_bytes = self.catalog.streams.values().map(|log| log.cache.bytes()).sum();
+            let in_use = self.catalog.streams.values().filter(|log| log.cache.bytes() > 0).count() as u64;
+            let own_bytes = budget / 2 / in_use.max(1);
             let caches = self.catalog.streams.values_mut().map(|log| &mut log.cache);
-            let largest = caches.filter(|cache| cache.can_evict(durable)).max_by_key(|cache| cache.bytes());
-            let Some(cache) = largest.filter(|_| self.cached_bytes > budget) else { return };
+            let oldest = caches
+                .filter(|cache| cache.can_evict(durable))
+                .min_by_key(|cache| (cache.bytes() <= own_bytes, cache.oldest()));
+            let Some(cache) = oldest.filter(|_| self.cached_bytes > budget) else { return };
             // Several records at a time, so that the search above is rare.
             self.cached_bytes -= cache.bytes();
             cache.evict(budget / EVICTION_FRACTION + 1, durable);

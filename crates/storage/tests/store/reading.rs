@@ -110,6 +110,18 @@ fn a_gap_can_be_read_as_soon_as_it_is_filled() {
 }
 
 #[test]
+fn a_hot_stream_stays_cached_for_as_long_as_a_warm_one() {
+    let mut rig = Rig::new(Options { cache_bytes: 100_000, ..small() });
+    for step in 1..=100 {
+        rig.fill(REMOTE, step..=step);
+        rig.fill(LOCAL, 3 * step - 2..=3 * step);
+    }
+    let want = Want::Chunks(Selection::All);
+    let query = Query { stream: LOCAL, seek: from(240), want, max_bytes: 1, last_epoch: None };
+    assert!(matches!(rig.store.find(query), Found::Now(Answer::Page(_))), "an equal share is 47 records");
+}
+
+#[test]
 fn neither_a_busy_stream_nor_a_replay_evicts_a_quiet_stream() {
     let mut rig = Rig::new(Options { cache_bytes: 20_000, ..small() });
     rig.fill(REMOTE, 1..=3);
