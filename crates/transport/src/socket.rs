@@ -2,6 +2,7 @@
 //!
 //! See journal/132.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
@@ -38,6 +39,11 @@ const LARGE_WINDOW_BYTES: libc::c_int = 2 << 20;
 
 /// How soon the kernel starts to check on a caller whose machine may have vanished.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
+
+thread_local! {
+    /// The last buffer that a [`ReadAhead`] emptied.
+    static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
+}
 
 pub struct Socket {
     transport: Transport,
@@ -197,7 +203,8 @@ impl AsyncRead for ReadAhead {
         let Self { tcp, ahead, records } = self.get_mut();
         if ahead.is_empty() {
             ready!(tcp.poll_read_ready(cx))?;
-            let mut fresh = BytesMut::with_capacity(TLS_BUFFER_BYTES);
+            let mut fresh = SPARE_BUFFER.take();
+            fresh.reserve(TLS_BUFFER_BYTES);
             ready!(pin!(tcp.read_buf(&mut fresh)).poll(cx))?;
             records.pass(&fresh, |header| u16::from_be_bytes([header[3], header[4]]).into());
             *ahead = fresh;
@@ -206,7 +213,7 @@ impl AsyncRead for ReadAhead {
         into.put_slice(&ahead[..length]);
         ahead.advance(length);
         if ahead.is_empty() {
-            *ahead = BytesMut::new();
+            SPARE_BUFFER.set(std::mem::take(ahead));
         }
         Poll::Ready(Ok(()))
     }
