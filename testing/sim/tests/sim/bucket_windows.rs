@@ -158,3 +158,14 @@ fn an_idle_region_notices_within_a_minute_that_its_oldest_objects_are_gone() {
     let head = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap();
     assert!(head.store().lost_in_bucket(STREAM).any(|it| it.contains(&1)), "{}", world.status());
 }
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn an_idle_region_notices_within_200_s_that_one_streams_oldest_object_is_gone() {
+    let (mut world, ..) = uploaded_world();
+    world.refuse_writes(Some("/0/0"));
+    world.harm_object(&paths(&world, "/0/0/")[0], ObjectHarm::Delete);
+    world.run_for(205 * SECOND);
+    let head = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap();
+    assert!(head.store().lost_in_bucket(STREAM).any(|it| it.contains(&1)), "{}", world.status());
+}

@@ -11,13 +11,14 @@
 //! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
 //!
 //! Where requests are [billed](super::cost), the routine reads are slower. The head then lists the names again and again,
-//! which finds a missing object at a 160th of the price of reading it.
+//! which finds a missing object at a 160th of the price of reading it. Between its reads of the oldest object, it asks
+//! only whether that is there, which takes one request. See journal/505.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use sennit_storage::{Archive, BucketOutcome, Marker, NAMES_PER_PAGE, Standing, Ticket, Unlisted};
+use sennit_storage::{Archive, BucketOutcome, Marker, NAMES_PER_PAGE, Object, Standing, Ticket, Unlisted};
 use sennit_wire::{Index, Stream, Time};
 
 use super::cost::poll_scale;
@@ -28,7 +29,7 @@ use crate::lane::replica::Replica;
 use crate::state::Change;
 use crate::timeouts::{
     BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL, OLDEST_OBJECT_INTERVAL,
-    QUICK_SCRUB_ROUND,
+    QUICK_SCRUB_ROUND, SURVEY_INTERVAL,
 };
 
 #[derive(Default)]
@@ -47,7 +48,7 @@ struct StreamScrub {
     listed: Marker,
     /// The records that had no object then, or that an earlier head had found to be lost, and that have yet to be looked for. The oldest are last.
     unlisted: Vec<RangeInclusive<Index>>,
-    oldest_read_at: Option<Time>,
+    oldest: Option<Oldest>,
     relist_at: Time,
     /// After the bucket has failed.
     retry_at: Time,
@@ -67,6 +68,17 @@ struct Round {
     unread: Option<(Index, Index)>,
 }
 
+/// What a head knows of a stream's oldest object.
+#[derive(Clone, Copy)]
+struct Oldest {
+    /// None if it was lost.
+    object: Option<Object>,
+    read_at: Time,
+    probed_at: Time,
+    /// How far the stream was trimmed at `probed_at`.
+    trimmed: Index,
+}
+
 /// Where a check that goes round and round goes on, and when.
 #[derive(Default)]
 struct Cursor {
@@ -80,6 +92,7 @@ enum Check {
     Listing(Marker),
     Unlisted,
     Oldest,
+    OldestProbe,
     Lost,
     All,
 }
@@ -209,6 +222,12 @@ impl StreamScrub {
             self.relist_at = ctx.now + BUCKET_LISTING_PAGE_TIME;
             return self.running = Some((ctx.store.find_unlisted(stream), Check::Listing(self.listed)));
         }
+        if is_head
+            && poll_scale(ctx) > 1
+            && let Some(ticket) = self.probe_oldest(ctx, stream)
+        {
+            return self.running = Some((ticket, Check::OldestProbe));
+        }
         let (check, records) = if let Some(suspect) = self.suspect {
             (Check::Suspect, suspect..=*archived.end())
         } else if let Some(records) = self.unlisted.last() {
@@ -228,9 +247,22 @@ impl StreamScrub {
         self.running = Some((ctx.store.verify_archive(stream, records), check));
     }
 
+    /// Asks whether the oldest object is there, if that is due. If it has been trimmed, the next is read in its place,
+    /// but only once the trims pause. Until then, each oldest object is about to be deleted anyway.
+    fn probe_oldest(&mut self, ctx: &mut NodeContext, stream: Stream) -> Option<Ticket> {
+        let last = self.oldest.filter(|it| ctx.now - it.probed_at >= SURVEY_INTERVAL * poll_scale(ctx))?;
+        let trimmed = ctx.store.trim(stream).index();
+        self.oldest = Some(Oldest { probed_at: ctx.now, trimmed, ..last });
+        let object = last.object.filter(|it| it.last() > trimmed);
+        if object.is_none() && trimmed == last.trimmed {
+            self.oldest = None;
+        }
+        Some(ctx.store.find_object(stream, object?))
+    }
+
     /// A lifecycle rule takes every stream's oldest object. So one stream keeps the full pace, and a loss wakes the rest.
     fn is_oldest_due(&self, ctx: &NodeContext, stream: Stream) -> bool {
-        let Some(age) = self.oldest_read_at.map(|at| ctx.now - at) else { return true };
+        let Some(age) = self.oldest.map(|it| ctx.now - it.read_at) else { return true };
         let is_watched =
             || stream == ctx.local(ctx.setup.layout.epoch_lane()) || RangeMap::has_loss_in_bucket(ctx);
         age >= OLDEST_OBJECT_INTERVAL && (age >= OLDEST_OBJECT_INTERVAL * poll_scale(ctx) || is_watched())
@@ -296,6 +328,10 @@ impl StreamScrub {
             self.unlisted.sort_by_key(|records| Reverse(*records.start()));
             return self.listed = marker;
         }
+        if let BucketOutcome::Found(is_there) = outcome {
+            // If it is not, a read finds out what is lost.
+            return self.oldest = self.oldest.filter(|_| *is_there);
+        }
         let BucketOutcome::Verified(verified) = outcome else {
             return self.retry_at = now + BUCKET_SCRUB_RETRY_INTERVAL;
         };
@@ -303,13 +339,17 @@ impl StreamScrub {
         self.suspect = next.filter(|_| check != Check::Lost && !verified.lost.is_empty());
         self.may_be_emptied &= self.suspect.is_some();
         match check {
-            Check::Suspect | Check::Listing(_) => {}
+            Check::Suspect | Check::Listing(_) | Check::OldestProbe => {}
             Check::Unlisted => {
                 let rest =
                     self.unlisted.pop().map(|records| verified.next.max(*records.start())..=*records.end());
                 self.unlisted.extend(rest.filter(|records| !records.is_empty()));
             }
-            Check::Oldest => self.oldest_read_at = Some(now),
+            Check::Oldest => {
+                let object = verified.first_object.filter(|_| verified.lost.is_empty());
+                let trimmed = ctx.store.trim(stream).index();
+                self.oldest = Some(Oldest { object, read_at: now, probed_at: now, trimmed });
+            }
             Check::Lost => self.lost = Cursor { next, at: now + LOST_OBJECT_INTERVAL },
             Check::All => {
                 self.advance_round(verified.next);
