@@ -44,8 +44,12 @@ const PEER_CLOSED: PollFlags = PollFlags::HUP;
 /// Across a real link, a caller cannot send until a round trip has opened its connection. So one that has closed by then
 /// gave up, and nothing of its call arrives.
 pub(super) fn is_given_up(caller: &impl AsFd, route: &Route) -> bool {
+    route.out.is_delayed() && has_closed(caller)
+}
+
+pub(super) fn has_closed(caller: &impl AsFd) -> bool {
     let mut watched = [PollFd::new(caller, PEER_CLOSED)];
-    route.out.is_delayed() && poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+    poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
 pub(super) async fn carry(mut caller: TcpStream, route: &Route) {

@@ -3,8 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
@@ -19,6 +20,9 @@ const LISTEN_BACKLOG: u32 = 8192;
 
 /// How many of an entrance's accepted calls may be waiting for their threads to get to them.
 const MAX_UNSTARTED_CALLS: usize = 2;
+
+/// Once calls have been queueing for this long, those that have closed meanwhile are taken to have been given up.
+const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
 
 /// Where a node really listens.
 #[derive(Default)]
@@ -129,9 +133,19 @@ async fn serve(mut listener: TcpListener, address: SocketAddr, route: Arc<Route>
 /// Those that it has no time for wait in the listener's backlog, where they hold no descriptor.
 async fn accept(listener: &TcpListener, route: &Arc<Route>, spawner: &Spawner) {
     let unstarted = Arc::new(Semaphore::new(MAX_UNSTARTED_CALLS));
+    let mut caught_up_at = Instant::now();
     loop {
         let permit = unstarted.clone().acquire_owned().await.expect("it is never closed");
-        match listener.accept().await.and_then(|(caller, _)| caller.into_std()) {
+        let call = match listener.accept().now_or_never() {
+            Some(queued) => queued,
+            None => {
+                let fresh = listener.accept().await;
+                caught_up_at = Instant::now();
+                fresh
+            }
+        };
+        match call.and_then(|(caller, _)| caller.into_std()) {
+            Ok(caller) if caught_up_at.elapsed() > MAX_QUEUE_AGE && connection::has_closed(&caller) => {}
             Ok(caller) if connection::is_given_up(&caller, route) => {}
             Ok(caller) => {
                 let route = route.clone();
@@ -145,5 +159,43 @@ async fn accept(listener: &TcpListener, route: &Arc<Route>, spawner: &Spawner) {
             // The process is out of descriptors. Some connection will close soon.
             Err(_) => sleep(Duration::from_millis(50)).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
+
+    use crate::links::{Bandwidth, Endpoint, Network};
+
+    /// BUG-2361.
+    #[test]
+    fn a_starved_proxy_passes_over_abandoned_calls_inside_a_region() {
+        const ABANDONED: usize = 500;
+        let network = Network::new(Duration::ZERO, Vec::new(), Bandwidth::default()).unwrap();
+        let node = TcpListener::bind("127.0.0.1:0").unwrap();
+        network.attach("far-1", node.local_addr().unwrap());
+        let entrance =
+            network.entrance(&Endpoint::anyone_in("far"), &Endpoint::node("far", "far-1")).unwrap();
+        // That is as many threads as it ever has.
+        for _ in 0..16 {
+            network.threads.spawner.next().spawn(async {
+                loop {
+                    std::thread::sleep(Duration::from_millis(50));
+                    tokio::task::yield_now().await;
+                }
+            });
+        }
+        (0..ABANDONED).for_each(|_| TcpStream::connect(entrance).unwrap().write_all(b"old").unwrap());
+        let mut caller = TcpStream::connect(entrance).unwrap();
+        caller.write_all(b"new").unwrap();
+        let greetings = node.incoming().map(|call| {
+            let mut greeting = [0; 3];
+            call.unwrap().read_exact(&mut greeting).unwrap();
+            greeting
+        });
+        assert!(greetings.take(ABANDONED / 2).any(|greeting| &greeting == b"new"));
     }
 }
