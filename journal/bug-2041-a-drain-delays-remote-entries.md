@@ -1,17 +1,11 @@
 # BUG-2041: a drain on busy links delays remote entries by half a second
 
-2027-01-08. Severity: medium (late). Status: open. It is a regression since 0.4.0.
+2027-01-08. Severity: medium (late). Status: fixed. It was a regression since 0.4.0.
 
-**Kind.** Outages and stalls.
-
-**What happens.** If a node is drained while the links are half full, some remote entries take about 0.5 s, where 0.4.0 took under 0.35 s.
-
-**How to avoid it.** Drain at a quiet time.
-
-**How it showed.** After shipping was rebuilt ([291](291-one-window-for-each-pair.md), [292](292-one-table-of-paths.md)), `open_bug_moving_lanes_delays_remote_entries_by_one_round_trip` gave 372 to 790 ms over five seeds. Its limit is 350.
+**How it showed.** After shipping was rebuilt ([291](291-one-window-for-each-pair.md), [292](292-one-table-of-paths.md)), `moving_lanes_delays_remote_entries_by_one_round_trip` gave 372 to 790 ms over five seeds. Its limit is 350.
 With no move an entry takes 125 ms, and the aim is 50 more. Links and placement changed at the same time, and were not ruled out.
 
-**The cause** was not found. Just after the move, the pacers cut class 4 to between 1 and 130 MB/s, and a new feed makes up its lost round trip as class 4.
+**Wrong guesses.** Just after the move, the pacers cut class 4 to between 1 and 130 MB/s, and a new feed makes up its lost round trip as class 4.
 
 | Tried | The slowest entry, over five seeds |
 |---|--:|
@@ -21,3 +15,10 @@ With no move an entry takes 125 ms, and the aim is 50 more. Links and placement 
 
 Old feeds now [overlap the new ones](371-old-feeds-overlap-new-ones.md), so on links with room a move costs 50 ms at most. This script still gave 393 to 631 ms.
 Its slow entries come 0.4 s after the move, in lanes that did not move and that have credit.
+
+**The cause** was the copying of the drained node's history, which begins about 0.3 s after its lanes have moved. With those copies dropped, the slowest entry took 188 ms and not 468.
+Each copy came from a holder chosen at random. Those that still had lanes filled their links, while the drained node's was idle. Their pacers watch only the queues of appends, and not those of live shipping.
+
+**The fix.** A copy comes from a draining holder, unless that is set aside as slow. The script gives 162 to 182 ms, against about 130 just before the drain. Mutant 2751.
+
+**The cost.** A drain goes no faster than the drained node can send. A dead node's history still comes from busy nodes, so rebuilding it can delay remote entries in the same way.

@@ -129,7 +129,9 @@ impl Backfill {
         }
         let (stream, range) = gaps[self.turn / everyone.len() % gaps.len()];
         let led_in = self.take_lead_in(ctx, &gaps);
-        let holders = RangeMap::holders(ctx, stream, range.0);
+        let mut holders = RangeMap::holders(ctx, stream, range.0);
+        // A draining node has no lanes, so its link is the only one on which a copy delays no entry.
+        holders.sort_by_key(|node| ctx.map.is_serving(*node) || ctx.map.set_aside.contains(node));
         let source = match holders.first() {
             Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.setup.origin, *holder),
             _ => everyone[self.turn % everyone.len()],

@@ -110,10 +110,10 @@ fn the_model_meets_its_latency_targets_with_no_failover() {
     world.finish();
 }
 
+/// BUG-2041.
 #[test]
-#[ignore = "open bug: BUG-2041"]
-#[should_panic(expected = "the slowest entries")]
-fn open_bug_moving_lanes_delays_remote_entries_by_one_round_trip() {
+#[ignore = "long; .ci/run runs it"]
+fn moving_lanes_delays_remote_entries_by_one_round_trip() {
     // It takes 125 ms with no move, and a round trip is 150.
     assert_usually_below(Duration::from_millis(350), "the slowest entries", slowest_remote_entry_in_a_drain);
 }
