@@ -61,6 +61,7 @@ pub(crate) struct NodeInventory {
     pub inventory: Inventory,
     /// How much more its disk has room for.
     pub room_bytes: u64,
+    pub was_lately_full: bool,
     /// It counts as down from this time, unless it is heard from before.
     pub down_at: Time,
 }
@@ -238,7 +239,9 @@ impl RangeMap {
     pub fn spare_nodes(ctx: &NodeContext, lane: Lane) -> impl Iterator<Item = NodeId> {
         let is_outside =
             move |node| ctx.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
-        let with_room = Self::live(ctx).filter(|(_, holder)| holder.room_bytes > 0).map(|(node, _)| node);
+        let with_room = Self::live(ctx)
+            .filter(|(_, holder)| holder.room_bytes > 0 && !holder.was_lately_full)
+            .map(|(node, _)| node);
         with_room.filter(move |node| ctx.map.is_serving(*node) && is_outside(*node))
     }
 

@@ -15,6 +15,8 @@ pub enum HistoryMessage {
 pub(crate) struct InventoryUpdate {
     pub version: InventoryVersion,
     pub room_bytes: u64,
+    /// The controller gives it no lanes yet, so no head waits for it to take a full member's place.
+    pub was_lately_full: bool,
     /// The version of the receiver's inventory that the sender has.
     pub acknowledged: Option<InventoryVersion>,
     /// None if the receiver has acknowledged this version.

@@ -103,6 +103,7 @@ impl Server {
             self.controller.send_heartbeat_by(self.ctx.now);
             self.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;
         }
+        self.history.set_lately_full(self.was_disk_full || self.ctx.now < self.full_until);
         if self.controller.is_heartbeat_due(self.ctx.now) {
             self.send_heartbeat();
         }
@@ -145,6 +146,7 @@ impl Server {
                 self.cramped_since = None;
             }
         }
+        self.ctx.store.set_cramped(self.cramped_since.is_some());
     }
 
     /// Outputs the store's jobs. This is where all that was staged in the round becomes one write and one fsync.

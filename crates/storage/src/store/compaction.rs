@@ -47,6 +47,7 @@ pub struct Compactor {
     /// What it has written so far.
     pub file_bytes: u64,
     is_paused: bool,
+    is_cramped: bool,
     cannot_punch_holes: bool,
     /// Whether there was work when it was last asked for while paused.
     is_held_up: bool,
@@ -59,6 +60,16 @@ impl Store {
     pub fn pause_compaction(&mut self, is_paused: bool) {
         self.background.due |= self.compactor.is_held_up && !is_paused;
         self.compactor.is_paused = is_paused;
+    }
+
+    /// Says whether the disk has been full, and has yet to regain the room that its node needs to take lanes again.
+    /// Compaction takes even small gains meanwhile, or it would stop just outside the reserve.
+    pub fn set_cramped(&mut self, is_cramped: bool) {
+        self.compactor.is_cramped = is_cramped;
+    }
+
+    fn needs_room(&self) -> bool {
+        self.compactor.is_cramped || self.space() != Space::Plenty
     }
 
     /// How much compaction has read and written since the store was opened.
@@ -96,7 +107,7 @@ impl Store {
     fn needs_sample(&self, segment: &Segment) -> bool {
         let is_cut_due = |cut_ms| {
             self.options.is_compaction_due(cut_ms, self.wall_ms)
-                || self.space() != Space::Plenty
+                || self.needs_room()
                 || (self.is_over_retained_bytes() && self.expiry(segment) == Expiry::Whole)
         };
         (segment.compression.is_none() && self.is_due(segment)) || segment.cut_ms.is_some_and(is_cut_due)
@@ -115,7 +126,7 @@ impl Store {
         self.options.is_compaction_due(segment.rolled_ms(), self.wall_ms)
             || self.is_over_retained_bytes()
             || self.is_cache_crowded()
-            || self.space() != Space::Plenty
+            || self.needs_room()
     }
 
     fn is_over_retained_bytes(&self) -> bool {
@@ -130,8 +141,8 @@ impl Store {
             |fraction: u64| segment.packed_bytes() <= segment.disk_bytes() - segment.disk_bytes() / fraction;
         if segment.index_is_damaged {
             true
-        } else if self.space() != Space::Plenty {
-            // Appends are refused, so even a small gain is worth the writing.
+        } else if self.needs_room() {
+            // The node takes no appends, so even a small gain is worth the writing.
             frees(16)
         } else if !frees(5) {
             // What is left alone takes at most a quarter more than it must.

@@ -87,10 +87,10 @@ fn a_hovering_member_that_must_stay_holds_no_append_for_half_a_second() {
     assert_no_long_wait(3, 40..60);
 }
 
+/// BUG-1020.
 #[test]
-#[ignore = "open bug: BUG-1020"]
-#[should_panic(expected = "an append waited")]
-fn open_bug_a_hovering_member_that_must_stay_holds_no_append_long_in_any_seed() {
+#[ignore = "long; .ci/run runs it"]
+fn a_hovering_member_that_must_stay_holds_no_append_long_in_any_seed() {
     (2..=16).for_each(|seed| assert_no_long_wait_in(seed, 3, 40..60));
 }
 
@@ -252,5 +252,27 @@ fn a_full_node_is_not_taken_back_for_a_sliver_of_room() {
         assert_eq!(world.replicas(EAST, Lane(0)).len(), 3, "a member left");
     }
     members.iter().for_each(|node| world.fill_disk(*node, None));
+    world.finish();
+}
+
+/// BUG-2750. About a seventh of each segment is padding, which is too little to compact while there is room.
+#[test]
+fn a_full_disk_is_compacted_until_its_node_can_take_lanes() {
+    let mut shape = Shape::plain(1);
+    (shape.storage.segment_bytes, shape.storage.reserve_bytes) = (768 << 10, 2 << 20);
+    shape.storage.compact_after = Some(SECOND / 2);
+    let mut world = World::healthy(shape);
+    let (session, node) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[2]);
+    for turn in 0..312 {
+        // Every eighth entry can be compressed.
+        let append = world.append_sized(session, &[0], if turn % 8 == 0 { 8 } else { 64 << 10 });
+        world.await_append(append).unwrap();
+    }
+    world.run_for(5 * SECOND);
+    world.fill_disk(node, Some(world.shape().storage.reserve_bytes));
+    world.run_until("it to leave", |world| !world.replicas(EAST, Lane(0)).contains(&node));
+    world.run_for(15 * SECOND);
+    assert!(world.status().healthy, "{}", world.status());
+    world.fill_disk(node, None);
     world.finish();
 }

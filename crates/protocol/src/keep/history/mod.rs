@@ -61,6 +61,7 @@ pub(crate) struct HistoryKeeper {
     /// The version that first showed its latest damage or release. An older one claims copies that are gone.
     holds_since: InventoryVersion,
     has_released: bool,
+    was_lately_full: bool,
 }
 
 /// If fsyncs are slow, each answer comes too late. The same one needs no other wait once the state that gave it is durable.
@@ -99,6 +100,7 @@ impl HistoryKeeper {
             damaged_version: None,
             holds_since: (ctx.setup.me.boot_id, 0),
             has_released: false,
+            was_lately_full: false,
         }
     }
 
@@ -148,7 +150,8 @@ impl HistoryKeeper {
     }
 
     fn handle_inventory(&mut self, ctx: &mut NodeContext, from: NodeId, update: InventoryUpdate) {
-        let InventoryUpdate { version, room_bytes, acknowledged, inventory, wall_ms } = update;
+        let InventoryUpdate { version, room_bytes, was_lately_full, acknowledged, inventory, wall_ms } =
+            update;
         ctx.clocks.others.extend(wall_ms.map(|wall_ms| (from, Now { time: ctx.now, wall_ms })));
         match acknowledged {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
@@ -159,6 +162,7 @@ impl HistoryKeeper {
             (Some(known), _) if known.version == version => {
                 self.is_plan_stale |= ctx.now >= known.down_at;
                 (known.room_bytes, known.down_at) = (room_bytes, down_at);
+                known.was_lately_full = was_lately_full;
             }
             (Some(known), _) if known.version > version => {}
             (known, Some(inventory)) => {
@@ -167,10 +171,15 @@ impl HistoryKeeper {
                 ctx.known
                     .ranges
                     .nodes
-                    .insert(from, NodeInventory { version, inventory, room_bytes, down_at });
+                    .insert(from, NodeInventory { version, inventory, room_bytes, was_lately_full, down_at });
             }
             (_, None) => {}
         }
+    }
+
+    pub fn set_lately_full(&mut self, was_lately_full: bool) {
+        self.is_send_due |= was_lately_full != self.was_lately_full;
+        self.was_lately_full = was_lately_full;
     }
 
     /// The node's process is known to be gone.
@@ -256,7 +265,13 @@ impl HistoryKeeper {
         let version = (ctx.setup.me.boot_id, own.map_or(0, |own| own.version.1) + u64::from(has_changed));
         ctx.known.ranges.nodes.insert(
             ctx.setup.me.node,
-            NodeInventory { version, inventory, room_bytes, down_at: Time::NEVER },
+            NodeInventory {
+                version,
+                inventory,
+                room_bytes,
+                was_lately_full: self.was_lately_full,
+                down_at: Time::NEVER,
+            },
         );
         has_changed
     }
@@ -270,6 +285,7 @@ impl HistoryKeeper {
             let update = InventoryUpdate {
                 version,
                 room_bytes,
+                was_lately_full: self.was_lately_full,
                 acknowledged,
                 inventory,
                 wall_ms: Some(ctx.clocks.wall_ms),
