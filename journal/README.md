@@ -97,6 +97,7 @@ Older entries use earlier words:
 | 291 | [One shipping window for each pair of nodes](291-one-window-for-each-pair.md) | In use |
 | 292 | [One table of paths](292-one-table-of-paths.md) | In use |
 | 371 | [A lane's old feeds overlap its new ones](371-old-feeds-overlap-new-ones.md) | In use |
+| 506 | [The balancer keeps still when a move would cost more than it gains](506-the-balancer-moves-less.md) | In use |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) | In use |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
@@ -192,6 +193,7 @@ Older entries use earlier words:
 | 420 | [A new member fetches a large state before it joins](420-a-new-member-fetches-first.md) | In use |
 | 421 | [Another region's trimmed copy is kept beside a loss](421-partial-copies.md) | In use |
 | 422 | [One request for the region finds a rollback](422-one-request-finds-a-rollback.md) | In use |
+| 505 | [What a bucket's checks can notice for their price](505-what-a-bucket-can-notice-for-its-price.md) | In use |
 
 ## Topics, groups and snapshots
 

@@ -356,6 +356,12 @@ impl RemoteRegions {
         shipped
     }
 
+    /// The newest epoch of this region that every living region within reach has admitted.
+    pub fn admitted_within_reach(ctx: &NodeContext) -> Epoch {
+        let reachable = Self::survivors(ctx).filter(|(it, _)| ctx.known.regions.is_reachable(ctx.now, *it));
+        reachable.map(|(_, admitted)| admitted[ctx.setup.origin]).min().unwrap_or(Epoch(u64::MAX))
+    }
+
     pub fn admitted_here(ctx: &NodeContext) -> EpochVector {
         admitted_by(ctx, ctx.setup.origin)
     }

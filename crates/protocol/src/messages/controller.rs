@@ -76,6 +76,10 @@ pub(crate) struct NodeHealth {
     /// Its disk is busy with large states, or just was, and is fast enough.
     pub is_writing_state: bool,
     pub bucket: BucketAccess,
+    /// The nodes of its region whose inventories have stopped coming, or never came.
+    pub unheard: Vec<NodeId>,
+    /// It has a backlog to receive, or its lanes have old entries that a region within reach has yet to admit.
+    pub is_behind: bool,
 }
 
 /// Whether a node can use its region's bucket.

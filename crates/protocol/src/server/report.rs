@@ -11,6 +11,10 @@ use crate::diagnostics::QueueSize;
 use crate::lane::replica::Replica;
 use crate::messages::{NodeHealth, Vitals};
 use crate::ship::Mirrors;
+use crate::timeouts::MAX_LAG_FOR_BALANCE;
+
+/// Live traffic leaves less than this unsent.
+const MAX_BACKLOG_FOR_BALANCE_BYTES: u64 = 32 << 20;
 
 impl Server {
     pub(super) fn health(&self) -> NodeHealth {
@@ -21,6 +25,7 @@ impl Server {
                 || it.log().parts.is_receiving(ctx)
                 || it.log().prefetch_status(ctx).is_some()
         });
+        let is_heard = |node: &_| ctx.known.ranges.nodes.get(node).is_some_and(|it| ctx.now < it.down_at);
         NodeHealth {
             leaving: self.lifecycle != Lifecycle::Serving
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
@@ -31,9 +36,21 @@ impl Server {
             vitals: Vitals::default(),
             is_writing_state: ctx.health.state_writes.is_excused(ctx.now),
             bucket: self.archiver.access(ctx.now),
+            unheard: ctx.map.present_nodes().filter(|node| !is_heard(node)).collect(),
+            is_behind: self.is_behind(),
             passing_ms: Vec::new(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),
         }
+    }
+
+    fn is_behind(&self) -> bool {
+        let ctx = &self.ctx;
+        let admitted = RemoteRegions::admitted_within_reach(ctx);
+        let is_late = |replica: &Replica| {
+            replica.log().state.entry_times.oldest_age(admitted, ctx.clocks.wall_ms) > MAX_LAG_FOR_BALANCE
+        };
+        ctx.flow.scheduler.inbound_backlog_bytes > MAX_BACKLOG_FOR_BALANCE_BYTES
+            || self.replicas.iter().filter(|it| it.as_head().is_some()).any(is_late)
     }
 
     /// For a simulator's checks, which judge what a server holds and not only what it says.

@@ -7,6 +7,8 @@
 //!
 //! See journal/77.
 
+use std::time::Duration;
+
 use sennit_wire::{Epoch, StreamState, UnshippedReport, Wire};
 
 /// A span may last this many times less than its age.
@@ -64,6 +66,12 @@ impl EntryTimes {
                 _ => self.spans.push(span),
             }
         }
+    }
+
+    /// The age of the oldest entry in an epoch after `admitted`.
+    pub fn oldest_age(&self, admitted: Epoch, now_ms: u64) -> Duration {
+        let oldest = self.spans.get(self.spans.partition_point(|span| span.through <= admitted));
+        Duration::from_millis(oldest.map_or(0, |span| now_ms.saturating_sub(span.first_ms)))
     }
 
     /// The spans with entries in epochs after `admitted`, oldest first.

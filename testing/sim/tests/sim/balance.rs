@@ -194,11 +194,10 @@ fn a_hot_lane_stays_where_it_is_and_others_make_room() {
     }
 }
 
-/// The region has ten seconds to move its lanes off the link, which stays down.
+/// BUG-2361. The region has ten seconds to move its lanes off the link, which stays down.
 #[test]
-#[ignore = "open bug: BUG-2361"]
-#[should_panic(expected = "lanes were moved across it")]
-fn open_bug_no_lane_is_moved_across_a_link_that_is_down() {
+#[ignore = "long; .ci/run runs it"]
+fn no_lane_is_moved_across_a_link_that_is_down() {
     let mut moves = Vec::new();
     for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
         let mut world = World::healthy(Shape::of(&[4], LANES, LANES.into()));
@@ -224,4 +223,43 @@ fn open_bug_no_lane_is_moved_across_a_link_that_is_down() {
         world.finish();
     }
     assert!(moves.is_empty(), "lanes were moved across it: {moves:.1?}");
+}
+
+#[test]
+fn an_uneven_load_changes_heads_only_if_it_is_heavy() {
+    for (entry_bytes, is_heavy) in [(2_000, false), (40_000, true)] {
+        let mut world = World::healthy(Shape::of(&[3], 8, 8));
+        let heads = |world: &World| Vec::from_iter((0..=8).map(|lane| world.replicas(EAST, Lane(lane))[0]));
+        let (session, before) = (world.new_session(EAST), heads(&world));
+        for _ in 0..700 {
+            // One node leads these three.
+            [0, 3, 6].into_iter().for_each(|shard| _ = world.append_sized(session, &[shard], entry_bytes));
+            world.run_for(Duration::from_millis(10));
+        }
+        assert_eq!(heads(&world) != before, is_heavy, "entries of {entry_bytes} bytes");
+    }
+}
+
+/// The other region's links carry less than is written, so it falls behind.
+#[test]
+fn a_new_node_gets_its_lanes_once_its_region_is_no_longer_behind() {
+    let limits = Limits { node_bytes_per_s: Some(100_000_000), ..Limits::default() };
+    let mut world = World::healthy(Shape { limits, ..Shape::of(&[8, 1], 15, 15) });
+    let (session, far) = (world.new_session(EAST), world.nodes_of(Origin(1))[0]);
+    let load = |world: &mut World, seconds: u32| {
+        for step in 0..100 * seconds {
+            world.append_sized(session, &[step % 15], 10_000);
+            world.run_for(Duration::from_millis(10));
+        }
+    };
+    world.limit_card(far, 500_000);
+    load(&mut world, 4);
+    let node = world.add_node(EAST).unwrap();
+    let has_lanes = |world: &World| (0..=15).any(|lane| world.replicas(EAST, Lane(lane)).contains(&node));
+    load(&mut world, 8);
+    assert!(!has_lanes(&world));
+    world.limit_card(far, 100_000_000);
+    load(&mut world, 8);
+    assert!(has_lanes(&world));
+    world.finish();
 }

@@ -75,6 +75,12 @@ impl ClusterView<'_> {
             .is_some_and(|it| it.is_transferring || it.vitals.is_link_full || !it.vitals.backlogs.is_empty())
     }
 
+    /// Whether either of these nodes does not hear the other.
+    pub fn is_link_down(&self, one: NodeId, other: NodeId) -> bool {
+        let misses = |node, peer| self.heartbeat(node).is_some_and(|it| it.health.unheard.contains(&peer));
+        misses(one, other) || misses(other, one)
+    }
+
     /// Whether it is half way to being taken for dead.
     pub fn is_falling_silent(&self, node: NodeId) -> bool {
         let heard = self.detector.last_heard(node);

@@ -1,6 +1,6 @@
 //! Spreading lanes over nodes: by zone first, and then by measured load.
 //!
-//! See journal/64.
+//! See journal/64 and journal/506.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +9,7 @@ use sennit_wire::{Generation, Lane, NodeId, Time};
 use super::candidates::Candidates;
 use super::load::{Loads, Traffic, Utilisation};
 use crate::control::health::view::{ClusterView, min_members};
+use crate::messages::Heartbeat;
 use crate::state::{ClusterMap, Member, Placement};
 use crate::timeouts::{LANE_MOVE_COOLDOWN, LOAD_SAMPLE_INTERVAL, MIN_IMBALANCE_AGE, MOVE_SEARCH_INTERVAL};
 
@@ -18,6 +19,13 @@ const MIN_GAIN: f64 = 0.04;
 
 /// A node is overloaded above this many times the mean, and underused as far below it.
 const MAX_IMBALANCE: f64 = 1.1;
+
+/// A moved lane's feeds start afresh, which sets a catch-up back. So while the region is behind, a move must relieve a
+/// node that has this many times the mean, and so may be the cause.
+const MAX_IMBALANCE_WHILE_BEHIND: f64 = 1.25;
+
+/// A node that moves less than this, and has no queue, is *at ease*.
+const EASY_BYTES_PER_S: f64 = 8e6;
 
 /// A lane is hot if it takes this many times the bytes of an average one.
 const HOT_FACTOR: f64 = 4.0;
@@ -98,6 +106,7 @@ impl Balance {
                 !is_fit,
                 view.is_disk_full(it.node),
                 !was_member(it.node),
+                members.iter().any(|member| view.is_link_down(member.node, it.node)),
                 clashes,
                 self.candidates.rank(view, lane, it.node),
                 utilisation.of(it.node) as u64,
@@ -186,7 +195,7 @@ impl Balance {
         stable.find_map(|(lane, placement)| {
             placement.nodes().skip(1).find_map(|from| {
                 let others = placement.without(from);
-                let outsiders = view.fit.iter().copied().filter(|it| !placement.has_node(*it));
+                let outsiders = substitutes(view, placement, from);
                 let to = outsiders
                     .min_by_key(|it| (map.zone_clashes(*it, &others), utilisation.of(*it) as u64))?;
                 let nodes = placement.nodes().map(|node| if node == from { to } else { node });
@@ -205,6 +214,12 @@ impl Balance {
     }
 }
 
+/// The fit nodes outside a lane that can talk to all of its members but `leaver`.
+fn substitutes(view: &ClusterView, placement: &Placement, leaver: NodeId) -> impl Iterator<Item = NodeId> {
+    let is_cut_off = move |node| placement.nodes().any(|it| it != leaver && view.is_link_down(it, node));
+    view.fit.iter().copied().filter(move |node| !placement.has_node(*node) && !is_cut_off(*node))
+}
+
 /// Which one move would do most for an overloaded node, or for an underused one.
 pub(crate) struct MoveSearch<'a> {
     view: &'a ClusterView<'a>,
@@ -214,6 +229,7 @@ pub(crate) struct MoveSearch<'a> {
     mean: f64,
     gain_to_beat: f64,
     hot_lanes: Vec<Lane>,
+    is_behind: bool,
     /// A lane, and its new replica set.
     pub best: Option<(Lane, Vec<NodeId>)>,
 }
@@ -228,7 +244,8 @@ impl<'a> MoveSearch<'a> {
             / map.lanes.len() as f64;
         let is_hot = |lane: &Lane| loads.work(*lane, 0).received() > HOT_FACTOR * mean_received;
         let hot_lanes = map.placements().map(|(lane, _)| lane).filter(is_hot).collect();
-        Self { view, map, loads, utilisation, mean, gain_to_beat, hot_lanes, best: None }
+        let is_behind = view.alive.keys().filter_map(|it| view.heartbeat(*it)).any(|it| it.health.is_behind);
+        Self { view, map, loads, utilisation, mean, gain_to_beat, hot_lanes, is_behind, best: None }
     }
 
     /// Tries each swap of two seats, and each member's replacement by the least busy outsider. A new member is never
@@ -266,11 +283,19 @@ impl<'a> MoveSearch<'a> {
 
     fn taker(&self, placement: &Placement, from: NodeId) -> Option<NodeId> {
         let others = placement.without(from);
-        let can_follow = |node: &NodeId| {
-            !placement.has_node(*node)
-                && self.map.zone_clashes(*node, &others) <= self.map.zone_clashes(from, &others)
-        };
-        self.view.fit.iter().copied().filter(can_follow).min_by_key(|node| self.utilisation.of(*node) as u64)
+        substitutes(self.view, placement, from)
+            .filter(|node| self.map.zone_clashes(*node, &others) <= self.map.zone_clashes(from, &others))
+            .min_by_key(|node| self.utilisation.of(*node) as u64)
+    }
+
+    /// Every client of a lane must turn to its new head. So that is not done for a node at ease, except to even out heads.
+    fn is_worth_a_new_head(&self, old: NodeId, new: NodeId, relieved: NodeId) -> bool {
+        let heads = |node| self.map.lanes.iter().filter(|it| it.head().node == node).count();
+        let is_crowded = |it: &Heartbeat| it.health.lanes.iter().any(|lane| lane.is_crowded);
+        heads(old) > heads(new) + 1
+            || self.utilisation.of(relieved) > EASY_BYTES_PER_S
+            || self.view.is_link_full(relieved)
+            || self.view.heartbeat(relieved).is_some_and(is_crowded)
     }
 
     /// The gain is by how much `relieved` was busier than any node that the move touches will be.
@@ -284,8 +309,13 @@ impl<'a> MoveSearch<'a> {
         let high = self.utilisation.of(relieved);
         let low = touched().map(|node| self.utilisation.of(node)).fold(high, f64::min);
         let gain = high - touched().map(after).fold(0.0, f64::max);
-        if (high > MAX_IMBALANCE * self.mean || low * MAX_IMBALANCE < self.mean)
+        let is_uneven = match self.is_behind {
+            true => high > MAX_IMBALANCE_WHILE_BEHIND * self.mean,
+            false => high > MAX_IMBALANCE * self.mean || low * MAX_IMBALANCE < self.mean,
+        };
+        if is_uneven
             && gain > self.gain_to_beat
+            && (nodes[0] == present[0] || self.is_worth_a_new_head(present[0], nodes[0], relieved))
             && touched().all(|node| node == relieved || self.view.fit.contains(&node))
         {
             (self.gain_to_beat, self.best) = (gain, Some((lane, nodes)));
