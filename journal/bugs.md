@@ -152,7 +152,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1003](bug-1003-a-late-lookup-let-a-guard-through.md) | medium | fixed | A late answer to an old lookup let a guard through |
 | [1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md) | high | fixed | A `Topic` from before a restore placed keys wrongly |
 | [1005](bug-1005-the-credit-budget-was-miscounted.md) | low | fixed | A node's budget of credit went to feeds that could not use it, and missed what they held |
-| [1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md) | low | **open** | A wait for a full member could hold an atomic append for half a second |
+| [1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md) | low | fixed | A wait for a full member could hold an atomic append for half a second |
 | [1040](bug-1040-retention-outran-a-lapsing-verdict.md) | high | fixed | Retention could destroy a backup in the 5 s after an overrule |
 | [1042](bug-1042-a-repairable-loss-stayed-accepted.md) | medium | fixed | A loss that could be repaired stayed accepted for five minutes |
 | [1043](bug-1043-an-old-loss-stopped-groups-and-snapshots.md) | high | fixed | An old accepted loss stopped groups and state machines for good |
@@ -245,7 +245,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1905](bug-1905-commands-surprised-their-surroundings.md) | medium | fixed | Six ways in which the commands surprised their surroundings |
 | [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | fixed | The fixed interval made large regions on slow connections slower |
 | [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | fixed | A catch-up that fills the links can more than double append p99 |
-| [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | **open** | A drain on busy links delays remote entries by half a second |
+| [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | fixed | A drain on busy links delays remote entries by half a second |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | **open** | Only its window holds background work back as it starts |
 | [2100](bug-2100-a-deleted-topic-refused-other-topics-entries.md) | medium | fixed | A deleted topic's entries had other topics' entries refused |
 | [2120](bug-2120-a-buckets-requests-cost-too-much.md) | medium | fixed | A region's requests to S3 cost $1,000 a month |
@@ -263,7 +263,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2340](bug-2340-a-kafka-producer-kept-the-old-count.md) | medium | fixed | After a raise, a Kafka producer kept the old count for minutes |
 | [2341](bug-2341-a-merged-topic-missed-the-shards-of-a-raise.md) | high | fixed | A merged topic's consumer missed the shards of a raise |
 | [2360](bug-2360-a-guard-in-a-raise-was-called-a-mistake.md) | medium | fixed | A guard in the middle of a raise was called a mistake |
-| [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | **open** | One link of a starved `sennit dev` stayed down for over a minute |
+| [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | fixed | One link of a starved `sennit dev` stayed down for over a minute |
 | [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | **open** | A node that restarted in a split made its heal late |
 | [2380](bug-2380-a-raise-parted-the-entries-of-a-tag.md) | high | fixed | A raise parted the entries of a tag, and guards passed wrongly |
 | [2381](bug-2381-an-old-topic-counted-and-trimmed-its-old-shards.md) | medium | fixed | A `Topic` from before a raise counted and trimmed only its old shards |
@@ -290,6 +290,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2730](bug-2730-a-slow-founding-was-taken-for-none.md) | low | fixed | A slow founding was taken for none |
 | [2740](bug-2740-retention-fell-behind-an-overloaded-node.md) | medium | fixed | Retention fell behind an overloaded node |
 | [2741](bug-2741-a-busy-nodes-memory-grew-for-minutes.md) | medium | fixed | A busy node's memory grew for minutes |
+| [2750](bug-2750-a-full-disk-was-compacted-only-to-the-brim.md) | medium | fixed | A full disk was compacted only until it left its reserve |
 
 <!-- end -->
 

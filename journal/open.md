@@ -61,14 +61,11 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [397](bug-397-a-catch-up-paused-once.md) | medium | A catch-up paused for 12 s, once |
 | [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | A trim behind a snapshot waited for a remote link |
 | [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | A trim behind a snapshot cannot free a full disk if there is another region |
-| [1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md) | low | A wait for a full member could hold an atomic append for half a second |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
-| [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | A drain on busy links delays remote entries by half a second |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
-| [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | One link of a starved `sennit dev` stayed down for over a minute |
 | [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | A node that restarted in a split made its heal late |
 
 <!-- end -->
