@@ -20,3 +20,4 @@ In `a_new_node_gets_its_lanes_once_its_region_is_no_longer_behind`, no lane move
 At 50,000 appends a second on 24 nodes, the balancer changed six heads in the first seconds, for nodes that each moved a few MB a second. Every client of such a lane must turn to the new head.
 A head now changes only to even out the count of heads, or to relieve a node that moves 8 MB a second or has a queue. Followers move as before.
 The first threshold was 12.5 MB a second, at which `a_hot_lane_stays_where_it_is_and_others_make_room` saw no move.
+A full link counted as a queue at first. Heads then changed in the middle of large records, and `pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes` failed.

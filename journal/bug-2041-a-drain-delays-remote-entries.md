@@ -19,6 +19,7 @@ Its slow entries come 0.4 s after the move, in lanes that did not move and that 
 **The cause** was the copying of the drained node's history, which begins about 0.3 s after its lanes have moved. With those copies dropped, the slowest entry took 188 ms and not 468.
 Each copy came from a holder chosen at random. Those that still had lanes filled their links, while the drained node's was idle. Their pacers watch only the queues of appends, and not those of live shipping.
 
-**The fix.** A copy comes from a draining holder, unless that is set aside as slow. The script gives 162 to 182 ms, against about 130 just before the drain. Mutant 2751.
+**The fix.** In a busy region that ships to others, a copy comes from a draining holder, unless that is set aside as slow. The script gives 162 to 182 ms, against about 130 just before the drain. Mutant 2751.
 
-**The cost.** A drain goes no faster than the drained node can send. A dead node's history still comes from busy nodes, so rebuilding it can delay remote entries in the same way.
+**The cost.** Such a drain goes no faster than the drained node can send. A dead node's history still comes from busy nodes, so rebuilding it can delay remote entries in the same way.
+Doing this in every region failed `a_wiped_or_drained_node_is_rebuilt_from_many_nodes_to_many`.

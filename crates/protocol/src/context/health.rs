@@ -60,6 +60,11 @@ impl HealthMonitor {
         self.sent_bytes[usize::from(lane.0)]
     }
 
+    /// The recent peak of its live traffic.
+    pub fn sent_bytes_per_s(&self) -> u64 {
+        self.peak_sent.0
+    }
+
     pub fn record_writing(&mut self, now: Time) {
         self.writing_since.get_or_insert(now);
     }

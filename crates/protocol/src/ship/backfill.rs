@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Damage, Index, Lane, Record, Stamp, Stream, StreamState, Time};
+use sennit_wire::{Damage, Index, Lane, NodeId, Record, Stamp, Stream, StreamState, Time};
 
 use super::partial::PartialCopy;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
@@ -15,6 +15,9 @@ use crate::lane::log::Log;
 use crate::lane::replica::Replica;
 use crate::messages::FeedKey;
 use crate::timeouts::{BACKFILL_RETRY_DELAY, PARTIAL_COPY_RETRY_DELAY, STATE_REQUEST_INTERVAL};
+
+/// A node whose lanes send this much takes the other nodes to be busy too.
+const BUSY_BYTES_PER_S: u64 = 1 << 20;
 
 /// Works on one gap at a time.
 #[derive(Default)]
@@ -129,9 +132,7 @@ impl Backfill {
         }
         let (stream, range) = gaps[self.turn / everyone.len() % gaps.len()];
         let led_in = self.take_lead_in(ctx, &gaps);
-        let mut holders = RangeMap::holders(ctx, stream, range.0);
-        // A draining node has no lanes, so its link is the only one on which a copy delays no entry.
-        holders.sort_by_key(|node| ctx.map.is_serving(*node) || ctx.map.set_aside.contains(node));
+        let holders = ranked_holders(ctx, stream, range.0);
         let source = match holders.first() {
             Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.setup.origin, *holder),
             _ => everyone[self.turn % everyone.len()],
@@ -271,6 +272,16 @@ impl Backfill {
         }
         bytes
     }
+}
+
+/// The pacer keeps a copy out of the way of appends, but not of live shipping. So a busy region that ships to others
+/// copies first from a draining node, whose link is idle.
+fn ranked_holders(ctx: &mut NodeContext, stream: Stream, index: Index) -> Vec<NodeId> {
+    let mut holders = RangeMap::holders(ctx, stream, index);
+    if ctx.remote_origins().next().is_some() && ctx.health.sent_bytes_per_s() > BUSY_BYTES_PER_S {
+        holders.sort_by_key(|node| ctx.map.is_serving(*node) || ctx.map.set_aside.contains(node));
+    }
+    holders
 }
 
 /// The parts of the range that are not here, and that the store would take.

@@ -291,10 +291,11 @@ impl<'a> MoveSearch<'a> {
     /// Every client of a lane must turn to its new head. So that is not done for a node at ease, except to even out heads.
     fn is_worth_a_new_head(&self, old: NodeId, new: NodeId, relieved: NodeId) -> bool {
         let heads = |node| self.map.lanes.iter().filter(|it| it.head().node == node).count();
-        let is_crowded = |it: &Heartbeat| it.health.lanes.iter().any(|lane| lane.is_crowded);
+        // A queue behind one large record passes, and a new head would have to send that record again.
+        let is_crowded =
+            |it: &Heartbeat| !it.health.is_transferring && it.health.lanes.iter().any(|lane| lane.is_crowded);
         heads(old) > heads(new) + 1
             || self.utilisation.of(relieved) > EASY_BYTES_PER_S
-            || self.view.is_link_full(relieved)
             || self.view.heartbeat(relieved).is_some_and(is_crowded)
     }
 
