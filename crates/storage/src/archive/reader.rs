@@ -67,7 +67,7 @@ pub struct Verified {
     /// How many it read, or tried to.
     pub objects: u64,
     /// The first of those.
-    pub first_object: Option<Object>,
+    pub first_object: Option<Box<Object>>,
     /// Some of the objects were found by listing, so their lane may never have committed them. That is not
     /// said of those that only an accepted loss named.
     pub has_listed: bool,
@@ -435,7 +435,7 @@ impl ArchiveReader {
             }
             let place = reader.find(bucket, found.next)?;
             found.objects += 1;
-            found.first_object = found.first_object.or(place.holder().copied());
+            found.first_object = found.first_object.or_else(|| place.holder().copied().map(Box::new));
             found.has_listed |= place.listed_until.is_some();
             if let Err(error) = reader.verify_object(bucket, &place, *records.end(), &mut found) {
                 let Some(lost) = Lost::in_error(&error) else { return Err(error) };

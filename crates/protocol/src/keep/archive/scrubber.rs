@@ -346,7 +346,7 @@ impl StreamScrub {
                 self.unlisted.extend(rest.filter(|records| !records.is_empty()));
             }
             Check::Oldest => {
-                let object = verified.first_object.filter(|_| verified.lost.is_empty());
+                let object = verified.first_object.as_deref().copied().filter(|_| verified.lost.is_empty());
                 let trimmed = ctx.store.trim(stream).index();
                 self.oldest = Some(Oldest { object, read_at: now, probed_at: now, trimmed });
             }
