@@ -1,7 +1,8 @@
 //! All that a node copies: each lane's remote streams, and its gaps. They share one disk with the
 //! local appends, so this decides whose records are stored next.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use sennit_storage::{Answer, Lsn, Space, Store, Ticket};
 use sennit_wire::{CopyReport, EpochVector, Index, Lane, Layout, NodeId, Origin, Record, Stream, Time};
@@ -39,6 +40,10 @@ pub(crate) struct Mirrors {
     unsynced_bytes: u64,
     /// The disk could not take all that had arrived, so the rest does not wait for the interval's turn.
     is_behind: bool,
+    /// Some receiver may have records to store. Most rounds then need not look at every stream.
+    has_arrivals: bool,
+    /// What was durable when `closed` was last brought up to date, unless a copy may have changed since.
+    reported: Option<Lsn>,
     headroom: Headroom,
 }
 
@@ -53,6 +58,7 @@ struct LaneMirrors {
 
 impl Mirrors {
     pub fn follow_map(&mut self, ctx: &mut NodeContext, before: &ClusterMap) {
+        self.reported = None;
         for lane in ctx.setup.layout.all_lanes() {
             if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.setup.me)) {
                 if self.lanes.get(&lane).is_some_and(|it| it.lingers_until.is_some()) {
@@ -126,6 +132,7 @@ impl Mirrors {
         records: Vec<Record>,
     ) {
         let (feed, feed_id, index) = batch;
+        self.has_arrivals = true;
         // Records name other origins' epochs, so they mean something only if the origins are the same.
         let origins = records.last().map(|last| last.stream_state().deps).unwrap_or_default();
         let is_pinned = |origin| ctx.map.region_uuids.is_same(region_uuids, origin);
@@ -240,16 +247,21 @@ impl Mirrors {
             }
         }
         let headroom_bytes = self.headroom.measure(ctx);
+        let mut ready = self.ready(ctx);
         // On a small disk, one batch could take the half of the reserve that retention needs.
         while self.unsynced_bytes < cap
             && self.unsynced_bytes - before < headroom_bytes
             && ctx.store.space() != Space::Exhausted
-            && let Some((stream, mirror)) = oldest_ready(&mut self.lanes, ctx)
+            && let Some(Reverse((_, stream))) = ready.pop()
         {
+            let lane = self.lanes.get_mut(&stream.lane);
+            let mirror = lane.and_then(|it| it.mirrors.get_mut(&stream.origin)).expect("it was just listed");
             let session = mirror.receiver.as_ref().expect("it has records ready").session();
             let bytes = mirror.store_next(ctx, stream);
             self.sessions.record_stored(session, bytes);
             self.unsynced_bytes += bytes;
+            self.reported = None;
+            ready.extend(turn(ctx, stream, mirror));
         }
         for (lane, backfill) in &mut self.backfills {
             if self.unsynced_bytes <= cap / 4
@@ -270,6 +282,22 @@ impl Mirrors {
         }
     }
 
+    /// The streams that have records to store.
+    fn ready(&mut self, ctx: &NodeContext) -> BinaryHeap<Turn> {
+        let mut ready = BinaryHeap::new();
+        if !self.has_arrivals {
+            return ready;
+        }
+        self.has_arrivals = false;
+        for (&lane, LaneMirrors { mirrors, .. }) in &self.lanes {
+            for (&origin, mirror) in mirrors {
+                self.has_arrivals |= mirror.receiver.as_ref().is_some_and(MirrorReceiver::is_ready);
+                ready.extend(turn(ctx, Stream { lane, origin }, mirror));
+            }
+        }
+        ready
+    }
+
     /// When local records queue for the disk, each other region's may too. An overloaded disk then holds
     /// appends back, where otherwise remote entries would fall ever further behind.
     fn fair_share_bytes(&self, ctx: &NodeContext) -> u64 {
@@ -286,6 +314,10 @@ impl Mirrors {
             !self.unsynced.is_empty() || self.unsynced_bytes == 0,
             "B1: copies are unsynced, with no write"
         );
+        if self.reported == Some(durable) {
+            return;
+        }
+        self.reported = Some(durable);
         for LaneMirrors { mirrors, closed, .. } in self.lanes.values_mut() {
             for (origin, mirror) in mirrors {
                 while let Some((lsn, epoch)) = mirror.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
@@ -301,6 +333,7 @@ impl Mirrors {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], repairs: &[Repair]) {
+        self.reported = None;
         let map = ctx.map.clone();
         if ctx.is_period_start(OFFER_INTERVAL) {
             ctx.known.regions.paths.offers = offers(ctx, replicas);
@@ -392,19 +425,14 @@ fn store_history(ctx: &mut NodeContext, sessions: &mut Sessions, backfill: &mut 
     bytes
 }
 
-fn oldest_ready<'a>(
-    lanes: &'a mut BTreeMap<Lane, LaneMirrors>,
-    ctx: &NodeContext,
-) -> Option<(Stream, &'a mut Mirror)> {
-    let mirrors = lanes.iter_mut().flat_map(|(&lane, it)| {
-        it.mirrors.iter_mut().map(move |(&origin, mirror)| (Stream { lane, origin }, mirror))
-    });
-    let ready = mirrors
-        .filter(|(_, mirror)| mirror.receiver.as_ref().is_some_and(|it| it.is_ready() && it.is_trusted(ctx)));
-    // A stream that is level with what is admitted comes before any that is ahead of it.
-    ready.min_by_key(|(stream, _)| {
-        ctx.store.tip(*stream).closed.0.saturating_sub(ctx.tip(stream.lane).deps[stream.origin].0)
-    })
+/// How many epochs a stream's copy is ahead of what is admitted. The least goes first.
+type Turn = Reverse<(u64, Stream)>;
+
+/// None if the stream has nothing that may be stored.
+fn turn(ctx: &NodeContext, stream: Stream, mirror: &Mirror) -> Option<Turn> {
+    mirror.receiver.as_ref().filter(|it| it.is_ready() && it.is_trusted(ctx))?;
+    let ahead = ctx.store.tip(stream).closed.0.saturating_sub(ctx.tip(stream.lane).deps[stream.origin].0);
+    Some(Reverse((ahead, stream)))
 }
 
 impl LaneMirrors {
