@@ -114,13 +114,14 @@ impl Trimmer {
         }
     }
 
-    /// Only the epoch lane has an `advancer`.
+    /// Only the epoch lane has an `advancer`. All lanes share `shipped`, since it takes a look at every stream.
     pub fn tick(
         &mut self,
         ctx: &mut NodeContext,
         log: &Log,
         builder: &mut RecordBuilder,
         advancer: Option<&mut EpochAdvancer>,
+        shipped: &EpochVector,
     ) {
         self.follow_settings(ctx);
         let (has_retention, retain_bytes) =
@@ -145,7 +146,7 @@ impl Trimmer {
         }
         for origin in ctx.setup.cluster.origins() {
             if let Some(trim) = ctx.store.take_trim_scan(Stream { lane: self.lane, origin }) {
-                self.handle_trim_scanned(ctx, builder, origin, trim);
+                self.handle_trim_scanned(ctx, builder, origin, trim, shipped);
             }
         }
         if !std::mem::take(&mut self.is_trim_scan_due) && !ctx.is_period_start(TRIM_INTERVAL) {
@@ -158,15 +159,15 @@ impl Trimmer {
         }
         self.send_usage(ctx, sizes);
 
-        if let Some(expired) = self.policy.in_force(ctx)
+        if let Some(expired) = self.policy.in_force(ctx, shipped)
             && let Some(topics) = expired.topics
         {
             topics.commit(ctx, builder, &expired.default, &expired.shipped);
         }
-        self.request_trim_scans(ctx, log);
+        self.request_trim_scans(ctx, log, shipped);
         for origin in ctx.setup.cluster.origins() {
             if let Some(trim) = trim_of_lost_records(ctx, Stream { lane: self.lane, origin }) {
-                self.handle_trim_scanned(ctx, builder, origin, trim);
+                self.handle_trim_scanned(ctx, builder, origin, trim, shipped);
             }
         }
     }
@@ -209,9 +210,9 @@ impl Trimmer {
         (stamp, (!is_lost).then_some(deps))
     }
 
-    fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log) {
-        let (shipped, generation) = (RemoteRegions::shipped(ctx), self.generation);
-        let expired = self.policy.in_force(ctx);
+    fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log, shipped: &EpochVector) {
+        let generation = self.generation;
+        let expired = self.policy.in_force(ctx, shipped);
         for origin in ctx.setup.cluster.origins() {
             let (stamp, deps) = self.trim_limit(ctx, origin, shipped[origin], expired.as_ref());
             if stamp.epoch() == Epoch(0) {
@@ -251,7 +252,7 @@ impl Trimmer {
                 }
             }
             RetentionMessage::TrimScanned(origin, trim) => {
-                self.handle_trim_scanned(ctx, builder, origin, *trim)
+                self.handle_trim_scanned(ctx, builder, origin, *trim, &RemoteRegions::shipped(ctx))
             }
             RetentionMessage::Sizes(origin, parts) => self.elsewhere.handle_sizes(origin, parts),
             RetentionMessage::TrimScan(_) | RetentionMessage::QuerySizes { .. } => {}
@@ -264,16 +265,12 @@ impl Trimmer {
         builder: &mut RecordBuilder,
         origin: Origin,
         trim: Trim,
+        shipped: &EpochVector,
     ) {
         // T9: the scan was asked for earlier, perhaps by another head or under another policy.
         let (StreamState { clock, newest_entry, deps, .. }, limit) = (
             trim.through,
-            self.trim_limit(
-                ctx,
-                origin,
-                RemoteRegions::shipped(ctx)[origin],
-                self.policy.in_force(ctx).as_ref(),
-            ),
+            self.trim_limit(ctx, origin, shipped[origin], self.policy.in_force(ctx, shipped).as_ref()),
         );
         let stream = Stream { lane: self.lane, origin };
         let before = ctx.store.trim(stream).through;

@@ -12,7 +12,7 @@
 use sennit_wire::{EpochVector, Generation, Time};
 
 use super::size::place_at;
-use crate::context::{NodeContext, RemoteRegions};
+use crate::context::NodeContext;
 use crate::messages::{EmptyEpochs, Horizons, TopicHorizons};
 use crate::state::{LaneState, OrderPlace};
 use crate::timeouts::HORIZONS_LEASE;
@@ -68,8 +68,8 @@ impl Policy {
         self.heard.as_ref().is_some_and(|(horizons, _)| horizons.topics.is_some())
     }
 
-    /// None if the policy may have changed since the newest horizons were made.
-    pub fn in_force(&self, ctx: &NodeContext) -> Option<Expired<'_>> {
+    /// None if the policy may have changed since the newest horizons were made. `shipped` is what this node knows of that.
+    pub fn in_force(&self, ctx: &NodeContext, shipped: &EpochVector) -> Option<Expired<'_>> {
         let (horizons, until) = self.heard.as_ref()?;
         let is_current = ctx.now < *until
             && horizons.revision == ctx.store.settings().revision
@@ -77,7 +77,7 @@ impl Policy {
         is_current.then(|| {
             let mut default = place_at(ctx.setup.origin, horizons.age.stamp, &horizons.age.deps);
             default.merge(&horizons.size);
-            let shipped = horizons.shipped.lowest(&RemoteRegions::shipped(ctx));
+            let shipped = horizons.shipped.lowest(shipped);
             Expired { default, topics: horizons.topics.as_ref(), shipped, empty: &horizons.empty }
         })
     }

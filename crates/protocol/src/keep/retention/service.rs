@@ -4,7 +4,7 @@ use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Lane, NodeId, Response, SharedCutoff, Stream};
 
 use super::{Trimmer, measure, trim_shards};
-use crate::context::NodeContext;
+use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::head::Head;
 use crate::lane::log::{Log, OnCommit, undo_uncommitted_trim};
 use crate::lane::replica::{Replica, WhileHead};
@@ -35,6 +35,7 @@ impl Retention {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica], region: &mut Region) {
+        let shipped = RemoteRegions::shipped(ctx);
         for replica in replicas {
             if replica.is_active(ctx) {
                 for origin in ctx.setup.cluster.origins() {
@@ -53,7 +54,7 @@ impl Retention {
             if is_epoch_lane {
                 recover_settings(ctx, builder);
             }
-            trimmer.tick(ctx, log, builder, advancer);
+            trimmer.tick(ctx, log, builder, advancer, &shipped);
         }
     }
 
