@@ -12,6 +12,9 @@ use crate::{BASE_VERSION, CLIENT_VERSION, PEER_VERSION, Schema, TooNew};
 /// Payloads at least this long are passed by reference. Copying a shorter one is cheaper.
 const SHARE_BYTES: usize = 2048;
 
+/// A value that is encoded by itself begins with this much room. Most records' headers fit.
+const USUAL_BYTES: usize = 96;
+
 /// The most items that a decoder reserves room for on the word of a length prefix.
 const RESERVE_ITEMS: usize = 256;
 
@@ -40,7 +43,7 @@ pub trait Wire: Sized {
 
     /// Encodes at the base version, for a value whose type never gains a field.
     fn to_bytes(&self) -> Bytes {
-        let mut out = Encoder::default();
+        let mut out = Encoder { open: BytesMut::with_capacity(USUAL_BYTES), ..Encoder::default() };
         self.encode(&mut out);
         out.into_bytes()
     }
@@ -218,12 +221,21 @@ impl Encoder {
 
     #[inline]
     pub fn byte(&mut self, byte: u8) {
-        self.open.put_u8(byte);
+        self.open.extend_from_slice(&[byte]);
     }
 
     #[inline]
     pub fn varint(&mut self, value: u64) {
-        put_varint(&mut self.open, value);
+        if value < 0x80 { self.byte(value as u8) } else { self.long_varint(value) }
+    }
+
+    /// A copy of a fixed size takes two stores, where each byte by itself would check for room.
+    fn long_varint(&mut self, value: u64) {
+        let (start, width) = (self.open.len(), varint_width(value));
+        let bytes: [u8; 10] = std::array::from_fn(|place| (value >> (7 * place)) as u8 | 0x80);
+        self.open.extend_from_slice(&bytes);
+        self.open.truncate(start + width);
+        self.open[start + width - 1] &= 0x7f;
     }
 
     /// Appends `bytes` with no length before them.

@@ -126,7 +126,8 @@ impl PartialOrd for Stamp {
 
 impl Wire for Stamp {
     fn encode(&self, out: &mut Encoder) {
-        self.put(&mut out.open);
+        out.varint(self.epoch);
+        out.varint(self.rest);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
