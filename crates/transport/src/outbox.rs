@@ -170,7 +170,7 @@ impl Outbox {
         chunks.shrink_to(IDLE_CHUNKS);
     }
 
-    fn wake_writer(&self) {
+    pub fn wake_writer(&self) {
         if let Some(writer) = self.writer.take() {
             writer.wake();
         }

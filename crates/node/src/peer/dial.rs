@@ -110,7 +110,9 @@ impl Dialler {
             Ok(None) => return,
             Err(failure) => return self.handle_failure(&failure),
         };
+        let connection = Rc::new(connection);
         if let Some(active) = self.link.adopt(early) {
+            active.socket.replace(Rc::downgrade(&connection));
             self.setup.set(began.elapsed());
             self.handle_up();
             let Err(failure) = tokio::select! {
@@ -125,7 +127,7 @@ impl Dialler {
             self.link.remove(&active);
             self.handle_loss(&failure);
         }
-        connection.into_socket().reset();
+        Rc::into_inner(connection).expect("the link holds it only while it writes").into_socket().reset();
     }
 
     /// Returns a greeted connection, and its connection if it is already carrying messages. Returns nothing

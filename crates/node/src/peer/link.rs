@@ -5,9 +5,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use sennit_protocol::{Channel, Input, LinkEvent, NODE_CREDIT_BYTES, PeerMessage};
+use sennit_transport::connection::Connection;
 use sennit_transport::outbox::{Frame, Outbox, size};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
@@ -48,6 +49,8 @@ struct LinkState {
 #[derive(Default)]
 pub struct LinkConnection {
     pub outbox: Outbox,
+    /// Once it has been greeted. Its task owns it.
+    pub socket: RefCell<Weak<Connection>>,
     /// What the callee's last ack said.
     pub received_bytes: Cell<u64>,
     given_bytes: Cell<u64>,
@@ -69,12 +72,21 @@ enum ConnectionState {
 }
 
 impl LinkConnection {
+    /// The caller must [flush](Self::flush).
     fn push(&self, frame: Frame) {
         if self.is_quiet.take() {
             self.given.notify_waiters();
         }
         self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
-        self.outbox.push(frame);
+        self.outbox.push_quietly(frame);
+    }
+
+    /// Writes at once if it can. Waking the connection's task would have it poll every socket for acks.
+    fn flush(&self) {
+        match self.socket.borrow().upgrade() {
+            Some(connection) => self.outbox.flush(&connection),
+            None => self.outbox.wake_writer(),
+        }
     }
 
     fn is_ready(&self) -> bool {
@@ -112,7 +124,8 @@ impl Link {
         self.dial_wanted.notify_one();
     }
 
-    pub fn send(&self, messages: impl IntoIterator<Item = PeerMessage>) {
+    /// The caller must [dispatch](Self::dispatch).
+    pub fn enqueue(&self, messages: impl IntoIterator<Item = PeerMessage>) {
         let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if std::mem::replace(&mut state.wanted_until, now + LINK_IDLE_TIMEOUT) <= now {
             self.dial_wanted.notify_one();
@@ -130,8 +143,6 @@ impl Link {
         }));
         state.queued_bytes += size(&frame);
         state.queue.push_back((now, frame));
-        drop(state);
-        self.dispatch();
     }
 
     /// Gives the connection as many queued messages as it is ready for.
@@ -140,6 +151,9 @@ impl Link {
         let Some(active) = state.active.clone() else { return };
         while !state.queue.is_empty() && active.is_ready() {
             active.push(state.pop());
+            if state.queue.is_empty() || !active.is_ready() {
+                active.flush();
+            }
         }
     }
 
@@ -230,6 +244,7 @@ impl Link {
     /// would go unnoticed until the connection was next needed.
     pub fn probe(&self, active: &LinkConnection) {
         active.push(self.worker.frame(&LinkProbe));
+        active.outbox.wake_writer();
     }
 
     pub fn remove(&self, lost: &Rc<LinkConnection>) {

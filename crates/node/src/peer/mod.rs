@@ -64,9 +64,10 @@ impl Outbound {
     pub fn send(&mut self, to: NodeId, channel: Channel, messages: Vec<PeerMessage>) {
         let link = self.open(to, channel);
         match channel {
-            Channel::Bulk => messages.into_iter().for_each(|message| link.send([message])),
-            _ => link.send(messages),
+            Channel::Bulk => messages.into_iter().for_each(|message| link.enqueue([message])),
+            _ => link.enqueue(messages),
         }
+        link.dispatch();
     }
 
     pub fn redial(&mut self, node: NodeId, channel: Channel) {
