@@ -51,6 +51,9 @@ impl ChunksBuilder {
 impl Record {
     /// A gap record is never bundled with others.
     pub fn is_gap(&self) -> bool {
+        if self.is_original() {
+            return false;
+        }
         let range = self.find_chunks(&[Shard::ADMISSIONS]).next();
         let admissions = range.and_then(|range| crate::chunks(&self.bytes()[range]).next()?.ok());
         admissions.and_then(|chunk| chunk.entries().next()?.ok()).is_some_and(|entry| entry.is_tombstone)
