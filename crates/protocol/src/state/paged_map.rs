@@ -266,9 +266,11 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Paged for PagedMap<K, V> {
     fn encode_pages(&self, out: &mut Encoder) {
         out.varint(self.len as u64);
         out.varint(self.order.len() as u64);
-        for key in &self.order {
+        // Looking them all up first lets the cache misses overlap.
+        let rows = Vec::from_iter(self.order.iter().map(|key| &self.open[key]));
+        for (key, row) in self.order.iter().zip(rows) {
             key.encode(out);
-            self.open[key].encode(out);
+            row.encode(out);
         }
         self.pages.encode(out);
     }
