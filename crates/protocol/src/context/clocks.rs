@@ -22,8 +22,13 @@ impl NodeContext {
     /// Whether this tick is the first of a period. Keep-alives wait for that, so that those of all
     /// lanes share one write, and those of nodes whose clocks agree share one wake-up.
     pub fn is_period_start(&self, period: Duration) -> bool {
-        let (period_ms, (before, now)) = (period.as_millis() as u64, self.clocks.ticked_ms);
-        before / period_ms != now / period_ms
+        self.is_delayed_period_start(period, Duration::ZERO)
+    }
+
+    /// The same, for periods that begin so much later.
+    pub fn is_delayed_period_start(&self, period: Duration, delay: Duration) -> bool {
+        let number = |ms: u64| ms.saturating_sub(delay.as_millis() as u64) / period.as_millis() as u64;
+        number(self.clocks.ticked_ms.0) != number(self.clocks.ticked_ms.1)
     }
 
     /// The time to give a record: this node's, unless most of the region's clocks are far behind that. A time from next

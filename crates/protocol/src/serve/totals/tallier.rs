@@ -4,6 +4,7 @@
 //! If records are gone before it has seen them, as for a region that joins late, it takes another region's totals.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, Generation, Index, Record, Seek, Shard, Stamp, Stream};
@@ -12,10 +13,13 @@ use crate::context::{NodeContext, RangeMap, ReadWaiter};
 use crate::lane::log::RecordBuilder;
 use crate::messages::{HeadMessage, TotalsPage};
 use crate::state::{Change, Tallied, Tally};
-use crate::timeouts::TOTALS_INTERVAL;
+use crate::timeouts::{TICK, TOTALS_INTERVAL};
 
 /// The most totals in one message, and about the most in one record.
 pub(super) const MAX_ROWS: usize = 4096;
+
+/// Lanes with so many totals to log take a tick each, or together they would hold up appends. The others share a write.
+const LARGE_ROWS: usize = 128;
 
 /// These bound one step's work. Appends wait for the disk while it reads.
 const MAX_RECORDS: Index = 1024;
@@ -62,8 +66,11 @@ impl Tallier {
             }
         }
         let through = self.unlogged.through;
+        let is_large = self.unlogged.shards.len() >= LARGE_ROWS;
+        let delay = if is_large { TICK * u32::from(stream.lane.0) } else { Duration::ZERO };
         if self.unlogged.shards.len() >= MAX_ROWS
-            || is_due && through != builder.state.totals.through(stream.origin)
+            || ctx.is_delayed_period_start(TOTALS_INTERVAL, delay)
+                && through != builder.state.totals.through(stream.origin)
         {
             let shards = std::mem::take(&mut self.unlogged.shards);
             builder.change(ctx, Change::Totals(stream.origin, Box::new(Tally { through, shards })));
