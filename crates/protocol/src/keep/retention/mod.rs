@@ -45,6 +45,9 @@ use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL
 /// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
 const SAMPLES_PER_AGE: u32 = 16;
 
+/// No node writes this much in a second.
+const ROOM_TO_WAIT_BYTES: u64 = 2 << 30;
+
 impl TrimScanRequest {
     pub fn begin(&self, store: &mut Store, log: &Log) {
         if !has_uncommitted_trim(store, log, self.origin) {
@@ -149,15 +152,21 @@ impl Trimmer {
                 self.handle_trim_scanned(ctx, builder, origin, trim, shipped);
             }
         }
-        if !std::mem::take(&mut self.is_trim_scan_due) && !ctx.is_period_start(TRIM_INTERVAL) {
+        // A trim of every stream holds up appends for a millisecond or more, so a node with room for it trims less often.
+        let is_sparing = ctx.flow.interval.is_batching() && ctx.store.spare_bytes() >= ROOM_TO_WAIT_BYTES;
+        let is_due = ctx.is_period_start(if is_sparing { RETENTION_RESEND_INTERVAL } else { TRIM_INTERVAL });
+        let has_news = std::mem::take(&mut self.is_trim_scan_due);
+        if !is_due && !has_news {
             return;
         }
-        let mut sizes = Sizes::default();
-        if retain_bytes.is_some() {
-            self.elsewhere.query(ctx, log, builder.generation);
-            sizes = Sizes::measure(ctx, self.lane, &self.elsewhere);
+        if is_due || !is_sparing {
+            let mut sizes = Sizes::default();
+            if retain_bytes.is_some() {
+                self.elsewhere.query(ctx, log, builder.generation);
+                sizes = Sizes::measure(ctx, self.lane, &self.elsewhere);
+            }
+            self.send_usage(ctx, sizes);
         }
-        self.send_usage(ctx, sizes);
 
         if let Some(expired) = self.policy.in_force(ctx, shipped)
             && let Some(topics) = expired.topics
