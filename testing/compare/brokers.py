@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Drives three Sennit nodes and three Kafka brokers with Kafka's own performance tools, and prints a table.
 
-Records have 200 bytes and three replicas. Producers are idempotent, with acks=all. Every setting that a scene does not
-name is the default. Run `testing/kafka/check install` first, to fetch the jars. It needs Linux.
+Records have three replicas, and in most scenes 200 bytes. Producers are idempotent, with acks=all. Every setting that a
+scene does not name is the default. Run `testing/kafka/check install` first, to fetch the jars. It needs Linux.
 """
 
 import argparse
@@ -50,6 +50,7 @@ class Scene:
     is_replayed: bool = False
     # So many producers in each process, which wait for each record with linger.ms=0. The rate is then only a limit.
     waiting: int = 0
+    record_bytes: int = RECORD_BYTES
 
 
 SCENES = [
@@ -61,6 +62,8 @@ SCENES = [
     Scene("lz4", 400_000, has_keys=True, settings=("compression.type=lz4",)),
     Scene("default", 400_000, is_replayed=True),
     Scene("large-batches", 1_000_000, settings=("batch.size=262144",)),
+    Scene("tiny-records", 2_000_000, record_bytes=10, is_replayed=True),
+    Scene("large-records", 2_000, record_bytes=50_000, is_replayed=True),
     Scene("1-waiting", 100_000, producers=1, waiting=1),
     Scene("300-waiting", 15_000, producers=2, waiting=150),
 ]
@@ -78,14 +81,15 @@ def cpu_seconds(brokers: Brokers) -> float:
     return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
 
 
-def write_payloads(path: Path) -> None:
-    """Orders in JSON, which LZ4 shrinks to about a half."""
-    numbers = random.Random(1)
-    with path.open("w") as file:
-        for _ in range(50_000):
-            order = {"order": numbers.randbytes(16).hex(), "buyer": numbers.randrange(10**7), "currency": "EUR"}
-            order |= {"seller": numbers.randrange(10**5), "cents": numbers.randrange(10**6), "status": "accepted"}
-            print(json.dumps(order | {"trace": numbers.randbytes(16).hex()}).ljust(RECORD_BYTES), file=file)
+def write_payloads(path: Path, record_bytes: int) -> None:
+    """Orders in JSON, which LZ4 shrinks to about a half. A record of the usual size is one order."""
+    numbers, text = random.Random(1), ""
+    for _ in range(50_000):
+        order = {"order": numbers.randbytes(16).hex(), "buyer": numbers.randrange(10**7), "currency": "EUR"}
+        order |= {"seller": numbers.randrange(10**5), "cents": numbers.randrange(10**6), "status": "accepted"}
+        text += json.dumps(order | {"trace": numbers.randbytes(16).hex()}).ljust(RECORD_BYTES)
+    starts = range(0, len(text), record_bytes)[:50_000]
+    path.write_text("".join(text[start : start + record_bytes] + "\n" for start in starts))
 
 
 @contextmanager
@@ -167,6 +171,7 @@ def produce(brokers: Brokers, scene: Scene, payloads: Path, records: int, warm_u
 
 
 def measure(brokers: Brokers, scene: Scene, payloads: Path, options: argparse.Namespace) -> list[float]:
+    write_payloads(payloads, scene.record_bytes)
     creation = tool("TopicCommand", brokers, scene, "--create", "--partitions", scene.partitions, "--replication-factor", 3)
     subprocess.run(creation, check=True, stdout=subprocess.DEVNULL)
     share = scene.rate // scene.producers
@@ -201,7 +206,6 @@ def main() -> None:
     for system in options.systems:
         with tempfile.TemporaryDirectory(dir=options.folder) as folder, start(system, Path(folder), options) as brokers:
             payloads = Path(folder, "payloads")
-            write_payloads(payloads)
             measure(brokers, WARM_UP, payloads, options)
             for scene in SCENES:
                 if not options.scenes or scene.name in options.scenes:
