@@ -55,8 +55,7 @@ pub async fn begin(
     let unacknowledged = caller.unacknowledged.clone();
     ensure!(unacknowledged.count() + batches <= MAX_UNACKNOWLEDGED, "too many batches are unacknowledged");
     streak.record(&topic_data);
-    static SYNC: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_SYNC").map_or(0, |it| it.parse().unwrap()));
-    let is_synchronous = *SYNC > 0 || is_at_limit && streak.is_long();
+    let is_synchronous = is_at_limit && streak.is_long();
     let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
     let mut submitter = Submitter {
         caller,

@@ -38,12 +38,10 @@ struct Planned {
 }
 
 impl Planned {
-    fn new(now: Time, is_busy: bool, view: &mut View, calls: &mut Calls) -> Self {
+    fn new(now: Time, view: &mut View, calls: &mut Calls) -> Self {
         let send_at = view.cadences.values_mut().filter_map(|cadence| cadence.send_at(now + LEAD)).min();
-        static PACE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_PACE").map_or(0, |it| it.parse().unwrap()));
-        let paced = if is_busy && *PACE > 0 { Time(now.0.next_multiple_of(*PACE * 1000)) } else { now };
         let (begin_at, mailbox) =
-            (send_at.map_or(paced, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
+            (send_at.map_or(now, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
         calls.set_alarm(mailbox, begin_at);
         Self { begin_at, mailbox, completion: Arc::default() }
     }
@@ -52,8 +50,7 @@ impl Planned {
 impl ClientCore {
     /// See [`Client::barrier`](crate::Client::barrier).
     pub fn barrier(&mut self, now: Time) -> Pending {
-        let is_busy = !self.is_complete() || self.barriers.running.is_some();
-        let plan = || Planned::new(now, is_busy, &mut self.view, &mut self.calls);
+        let plan = || Planned::new(now, &mut self.view, &mut self.calls);
         let pending = Pending::new(&self.barriers.next.get_or_insert_with(plan).completion, 0);
         if self.barriers.running.is_none() {
             self.advance_barriers(now);
