@@ -61,6 +61,34 @@ async fn a_producers_runs_keep_their_offsets_through_a_failover_a_repeat_and_a_t
     assert_eq!(central.count_after(&bookmark, [shard]).await.unwrap()[0].entries, 150);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_offset_is_found_among_uneven_runs_from_two_regions() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let topic = rig.client(EAST).create_topic_from(NewTopic::new("orders", 2)).await.unwrap();
+    let shards = [0, 1].map(|number| topic.shard(number).unwrap());
+    until("the topic", async || rig.client(CENTRAL).topic("orders").await.is_ok()).await;
+    let sessions @ [east, central] = &[EAST, CENTRAL].map(|region| rig.client(region).session());
+    let writers = sessions.iter().flat_map(|session| shards.map(|shard| (session, shard)));
+    join_all(writers.map(async |(session, shard)| {
+        for entries in [1, 20, 1, 1, 2, 9] {
+            let mut run = Run::new(shard);
+            (0..entries).for_each(|_| assert_eq!(run.push(&"entry"), Ok(true)));
+            session.append_run(run).await.unwrap();
+        }
+    }))
+    .await;
+    east.follow(&central.context()).await.unwrap();
+
+    for shards in [&shards[..1], &shards[..]] {
+        let mut all = east.read(shards.to_vec(), Start::Oldest, Until::End).await.unwrap();
+        for offset in 0..68 * shards.len() as u64 {
+            let mut there = east.read(shards.to_vec(), Start::Offset(offset), Until::End).await.unwrap();
+            let [found, due] = [there.next().await, all.next().await].map(|it| it.unwrap().unwrap().stamp);
+            assert_eq!(found, due, "at offset {offset} of {shards:?}");
+        }
+    }
+}
+
 const RUN_ENTRIES: u32 = 5;
 
 /// What one region's producer was told.

@@ -73,7 +73,7 @@ pub use self::operation::PendingOp;
 pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};
-pub(crate) use self::read::{FindLandmark, Landmark, place_of};
+pub(crate) use self::read::{FindLandmark, Landmark, SampleStamps, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;

@@ -3,6 +3,7 @@
 //! A *place* in that order has a stamp for each origin, and its offset is the sum of each origin's count at that stamp.
 //! The way back, from an offset to a place, is a [search]. See journal/235.
 
+mod interpolation;
 mod search;
 
 use futures::future::try_join_all;

@@ -2,13 +2,19 @@
 //!
 //! Each record of a local stream is a place in that order, so the search first finds the record that passes its goal.
 //! That record's admissions divide the stretch before it, and between two of those the order is by stamp.
+//!
+//! Each count may read a large chunk, so a search for an offset guesses before it bisects: the record by interpolation,
+//! and the stamp from that record's entries. A count checks every guess. See journal/486.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
-use sennit_wire::{Anchor, Epoch, Index, Lane, PerOrigin, Shard, Stamp, StreamState};
+use futures::future::try_join_all;
+use sennit_wire::{Anchor, Epoch, Index, Lane, PerOrigin, Shard, Stamp, Stream, StreamState};
 
+use super::interpolation::Interpolation;
 use super::{Place, sum};
-use crate::machine::{Counted, FindLandmark, Landmark, place_of};
+use crate::machine::{Counted, FindLandmark, Landmark, SampleStamps, place_of};
 use crate::{Client, ReadError, Session};
 
 /// Most goals are recent, and old records may be in a bucket. So the search steps back from the end, this many times
@@ -45,6 +51,8 @@ pub struct Search<'a> {
     floor: Place,
     /// Lost records that the search has met, and has taken to be before its goal.
     damage: Option<ReadError>,
+    /// The places whose offsets it has asked for.
+    offsets: Vec<(Place, Option<u64>)>,
 }
 
 impl<'a> Search<'a> {
@@ -56,7 +64,18 @@ impl<'a> Search<'a> {
         let starts = shards.iter().zip(&at_end).map(|(shard, counted)| (*shard, counted.last_dropped));
         let (shard, start) = starts.max_by_key(|(_, start)| start.clock).ok_or(ReadError::NoShards)?;
         let lane = client.cluster().layout().of(client.origin()).lane_of(shard);
-        Ok(Self { client, shards, end, anchors, at_end, lane, start, floor, damage: None })
+        Ok(Self {
+            client,
+            shards,
+            end,
+            anchors,
+            at_end,
+            lane,
+            start,
+            floor,
+            damage: None,
+            offsets: Vec::new(),
+        })
     }
 
     pub async fn first_offset(&mut self) -> Result<u64, ReadError> {
@@ -96,8 +115,16 @@ impl<'a> Search<'a> {
         let mut high = shared.run(FindLandmark::reaching(self.lane, clock)).await?.through.position.index;
         // The record at `low` is before the goal, or is lost.
         let (mut low, mut before, mut step) = (self.start.position.index, Ok(self.start), GALLOP);
+        let mut interpolation = match *goal {
+            Goal::Offset(offset) => {
+                let first = self.offset_at(self.place(&self.start)).await?;
+                first.map(|first| Interpolation::new(first, offset, sum(&self.at_end)))
+            }
+            _ => None,
+        };
         loop {
-            let index = low.midpoint(high).max(high.saturating_sub(step)).max(low + 1);
+            let guess = interpolation.as_mut().and_then(|it| it.guess(low, high));
+            let index = guess.unwrap_or(low.midpoint(high).max(high.saturating_sub(step))).max(low + 1);
             step = step.saturating_mul(GALLOP);
             let landmark = match shared.run(FindLandmark::at_index(self.lane, index, clock)).await {
                 Err(error @ ReadError::Damaged { last, .. }) if last > low => {
@@ -107,6 +134,11 @@ impl<'a> Search<'a> {
                 found => found?,
             };
             let place = self.place(&landmark.through);
+            if let Some(interpolation) = &mut interpolation
+                && let Some(offset) = self.offset_at(place).await?
+            {
+                interpolation.record(offset);
+            }
             match self.compare(place, goal).await? {
                 Ordering::Equal => return Ok(vec![place]),
                 Ordering::Less => (low, before) = (landmark.through.position.index, Ok(landmark.through)),
@@ -134,13 +166,46 @@ impl<'a> Search<'a> {
         goal: &Goal<'_>,
     ) -> Result<Found, ReadError> {
         let mut is_exact = self.compare(at, goal).await?.is_eq();
+        let mut guess = match *goal {
+            Goal::Offset(offset) if !is_exact => self.guess_place(&before, &at, offset).await?,
+            _ => None,
+        };
         while !is_exact && let Some(middle) = halfway(&before, &at) {
+            let middle = guess.take().unwrap_or(middle);
             match self.compare(middle, goal).await? {
                 Ordering::Less => before = middle,
                 order => (at, is_exact) = (middle, order.is_eq()),
             }
         }
         Ok(Found { at, is_exact, before: Some(before) })
+    }
+
+    /// The place that has the offset, going by the entries between two places. Those are in stamp order.
+    async fn guess_place(
+        &mut self,
+        low: &Place,
+        high: &Place,
+        offset: u64,
+    ) -> Result<Option<Place>, ReadError> {
+        let Some(first) = self.offset_at(*low).await? else { return Ok(None) };
+        let (layout, mut streams) = (self.client.cluster().layout(), BTreeMap::<Stream, Vec<Shard>>::new());
+        for (origin, _) in high.iter().filter(|(origin, stamp)| *stamp > low[*origin]) {
+            for &shard in self.shards {
+                streams
+                    .entry(Stream { lane: layout.of(origin).lane_of(shard), origin })
+                    .or_default()
+                    .push(shard);
+            }
+        }
+        let sample = |(stream, shards): (Stream, _)| {
+            let sample = SampleStamps::new(stream, shards, low[stream.origin], high[stream.origin]);
+            let is_searched = stream == Stream { lane: self.lane, origin: self.client.origin() };
+            self.client.shared().run(if is_searched { sample.in_one_record() } else { sample })
+        };
+        let mut stamps = try_join_all(Vec::from_iter(streams.into_iter().map(sample))).await?.concat();
+        stamps.sort_unstable();
+        let last_before = offset.checked_sub(first + 1).and_then(|index| stamps.get(index as usize));
+        Ok(last_before.map(|stamp| cut_at(low, high, *stamp)))
     }
 
     fn place(&self, record: &StreamState) -> Place {
@@ -151,15 +216,22 @@ impl<'a> Search<'a> {
         Ok(match goal {
             Goal::Covering(other) if place.covers(other) => Ordering::Greater,
             Goal::Covering(_) => Ordering::Less,
-            Goal::Offset(offset) => {
-                self.count(place).await?.map_or(Ordering::Less, |it| sum(&it).cmp(offset))
-            }
+            Goal::Offset(offset) => self.offset_at(place).await?.map_or(Ordering::Less, |it| it.cmp(offset)),
             Goal::Within(limits) => self.count(place).await?.map_or(Ordering::Less, |counted| {
                 let is_within =
                     limits.iter().zip(&counted).all(|(limit, it)| limit.entries.covers(&it.entries));
                 if is_within { sum(&counted).cmp(&sum(limits)) } else { Ordering::Greater }
             }),
         })
+    }
+
+    async fn offset_at(&mut self, place: Place) -> Result<Option<u64>, ReadError> {
+        if let Some((_, offset)) = self.offsets.iter().find(|(known, _)| *known == place) {
+            return Ok(*offset);
+        }
+        let offset = self.count(place).await?.map(|counted| sum(&counted));
+        self.offsets.push((place, offset));
+        Ok(offset)
     }
 
     /// None if the place is among entries that are trimmed or lost.
@@ -193,7 +265,12 @@ fn halfway(low: &Place, high: &Place) -> Option<Place> {
     } else {
         Stamp::from_wide(first.wide().midpoint(last.wide()))
     };
+    Some(cut_at(low, high, middle))
+}
+
+/// The place just after this stamp, between two whose entries are in stamp order.
+fn cut_at(low: &Place, high: &Place, last: Stamp) -> Place {
     let mut place = *low;
-    moving().for_each(|(origin, stamp)| place[origin] = middle.clamp(low[origin], stamp));
-    Some(place)
+    high.iter().for_each(|(origin, stamp)| place[origin] = last.min(stamp).max(low[origin]));
+    place
 }

@@ -110,7 +110,9 @@ impl CountEntries {
         let (counted, origin, counting) = (&mut self.counted[scan.row], scan.stream.origin, &scan.counting);
         counted.floor[origin] = counting.floor;
         counted.may_have_uncounted |= counting.may_have_uncounted || counting.uncounted > Stamp::ZERO;
-        if counting.at < counting.floor {
+        // The count at the very beginning is zero, and the oldest chunk may be in a bucket.
+        let is_zero = counting.at == Stamp::ZERO && !counted.may_have_uncounted && !counting.finds_following;
+        if counting.at < counting.floor || is_zero {
             return None;
         }
         (counted.entries[origin], counted.uncounted[origin]) = (counting.entries(), counting.uncounted);

@@ -25,6 +25,7 @@ mod probe;
 mod raises;
 mod scope;
 mod seek;
+mod stamps;
 
 use std::task::Poll;
 
@@ -41,6 +42,7 @@ use self::pass::Pass;
 pub use self::pass::Until;
 pub use self::place::place_of;
 pub(super) use self::scope::Scope;
+pub use self::stamps::SampleStamps;
 use super::{ClientCore, Entry, Mailbox, OpContext, Operation, PendingOp, SessionState};
 use crate::ReadError;
 
