@@ -5,6 +5,7 @@
 mod alarm;
 pub mod connection;
 pub mod outbox;
+mod readiness;
 pub mod receiver;
 mod resolver;
 mod socket;

@@ -12,7 +12,7 @@
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,7 @@ use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
 use crate::Socket;
+use crate::readiness::Readiness;
 
 /// An added connection is closed after a whole period of this length in which it carried nothing.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +49,8 @@ type Dial = Pin<Box<dyn Future<Output = Option<Socket>> + Send>>;
 pub struct StripedStream {
     /// The striper and the reassembler list the same connections, in the same order.
     connections: Vec<Stripe>,
+    /// Of all but the first, while only that one is needed.
+    spares: Arc<Readiness>,
     striper: Striper,
     reassembler: Reassembler,
     /// The rate of the last connection that the other end found congested.
@@ -115,6 +118,7 @@ impl StripedStream {
             striper: Striper::starting_at(socket.written_bytes),
             reassembler: Reassembler::starting_at(socket.read_bytes),
             connections: vec![Stripe::new(socket, StripeState::Open, None)],
+            spares: Arc::default(),
             congested_bytes_per_s: None,
             is_congested: false,
             invitation: None,
@@ -167,6 +171,7 @@ impl StripedStream {
                 socket.enlarge_window();
             }
             self.connections.push(Stripe::new(socket, StripeState::Opening, permit));
+            self.spares.reset();
             self.striper.add();
             self.reassembler.add();
             debug!(connections = self.connections.len(), "a stream has widened");
@@ -338,12 +343,22 @@ impl StripedStream {
     fn poll_direct(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
         if self.poll_socket(cx, 0, into)?.is_pending() {
-            return self.poll_striped(cx, 1, into);
+            return self.poll_spares(cx, into);
         }
         let end = before + self.reassembler.skip_direct(&into.filled()[before..]);
         let handled = self.handle_bytes(0, &into.filled()[end..], &mut ReadBuf::new(&mut []));
         into.set_filled(end);
         Poll::Ready(handled)
+    }
+
+    fn poll_spares(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.connections.len() == 1 {
+            return Poll::Pending;
+        }
+        let Some(waker) = self.spares.begin_poll(cx) else { return Poll::Pending };
+        let read = ready!(self.poll_striped(&mut Context::from_waker(&waker), 1, into));
+        self.spares.reset();
+        Poll::Ready(read)
     }
 
     /// Reads each connection from `first` on that has room. It is pending if all of them are.
@@ -431,6 +446,7 @@ impl AsyncRead for StripedStream {
             stream.ending = match ready!(if is_direct {
                 stream.poll_direct(cx, into)
             } else {
+                stream.spares.reset();
                 stream.poll_striped(cx, 0, into)
             }) {
                 Ok(()) => None,
