@@ -75,6 +75,8 @@ pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a node's address has to say which process is there. The caller waits meanwhile, for its `DIAL_TIMEOUT`.
 pub const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A process in another region that has been silent for this long is no rival to its successor.
+pub const REMOTE_RIVAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A process that is refused again after this long is running. Earlier calls may have outlived it in the listen queue.
 pub const TWIN_CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 /// A process stops once it has been refused for this long, by when its peers have confirmed it.

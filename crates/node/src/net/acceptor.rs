@@ -27,7 +27,10 @@ use crate::shared::Shared;
 use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
 use crate::shared::io_threads::{AcceptedClient, AcceptedPeer, LinkHeader};
 use crate::shared::processes::PeerProcess;
-use crate::timeouts::{CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT, REJECTION_WARNING_INTERVAL, TOKENS_RELOAD_INTERVAL};
+use crate::timeouts::{
+    CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT, REJECTION_WARNING_INTERVAL, REMOTE_RIVAL_TIMEOUT,
+    TOKENS_RELOAD_INTERVAL,
+};
 
 /// Peers have permits of their own, so that clients cannot crowd them out.
 const MAX_PEER_CONNECTIONS: usize = 8192;
@@ -270,6 +273,9 @@ impl Acceptor {
     }
 
     /// A rival that does not answer may have lost its power, and the caller may be its successor at a new address.
+    ///
+    /// One in another region that has long been silent is not asked, since two long round trips would make a heal late. If it
+    /// is alive, it takes its name back with its next call.
     async fn admit_process(
         &self,
         node: NodeId,
@@ -277,7 +283,12 @@ impl Acceptor {
         host: IpAddr,
     ) -> Result<Arc<PeerProcess>, Rejection> {
         let peers = &self.shared.peers;
-        let running = if peers.has_rival(node, boot_id) { inquire(&self.shared, node).await } else { None };
+        let is_remote =
+            self.shared.directory.find(node).is_some_and(|(origin, _)| origin != self.shared.origin);
+        let has_rival = peers
+            .rival_silence(node, boot_id)
+            .is_some_and(|silence| !is_remote || silence < REMOTE_RIVAL_TIMEOUT);
+        let running = if has_rival { inquire(&self.shared, node).await } else { None };
         if running.is_some_and(|running| running != boot_id) {
             peers.record_refusal(node, boot_id, host);
             return Err(Rejection::Twin);

@@ -128,6 +128,9 @@ async fn receive(
             }
             // All connections ack together, on one of the server's ticks, so that they share a wake-up.
             let has_news = std::mem::replace(&mut pulsed_bytes, received_bytes) != received_bytes;
+            if has_news {
+                process.record_heard();
+            }
             is_quiet = channel == Channel::Bulk && !has_news;
             ack.set(sleep(until_wall_multiple(if is_quiet {
                 QUIET_ACK_INTERVAL

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sennit_wire::{BootId, NodeId, TwinReport};
@@ -29,6 +29,7 @@ pub struct PeerProcesses {
 pub struct PeerProcess {
     boot_id: BootId,
     is_replaced: AtomicBool,
+    heard: Mutex<Instant>,
 }
 
 struct Refused {
@@ -42,12 +43,18 @@ impl PeerProcess {
     pub fn is_replaced(&self) -> bool {
         self.is_replaced.load(Ordering::Relaxed)
     }
+
+    pub fn record_heard(&self) {
+        *self.heard.lock() = Instant::now();
+    }
 }
 
 impl PeerProcesses {
-    /// Whether another process of the node still has a link to this one.
-    pub fn has_rival(&self, node: NodeId, boot_id: BootId) -> bool {
-        self.accepted.lock().get(&node).and_then(Weak::upgrade).is_some_and(|it| it.boot_id != boot_id)
+    /// How long another process of the node has been silent, if it still has a link to this one.
+    pub fn rival_silence(&self, node: NodeId, boot_id: BootId) -> Option<Duration> {
+        let rival =
+            self.accepted.lock().get(&node).and_then(Weak::upgrade).filter(|it| it.boot_id != boot_id)?;
+        Some(rival.heard.lock().elapsed())
     }
 
     /// The links of any other process of the node deliver nothing more.
@@ -58,7 +65,8 @@ impl PeerProcesses {
             Some(rival) => rival.is_replaced.store(true, Ordering::Relaxed),
             None => {}
         }
-        let process = Arc::new(PeerProcess { boot_id, is_replaced: false.into() });
+        let process =
+            Arc::new(PeerProcess { boot_id, is_replaced: false.into(), heard: Instant::now().into() });
         accepted.insert(node, Arc::downgrade(&process));
         process
     }

@@ -86,9 +86,7 @@ async fn a_node_takes_its_name_back_from_a_twin_that_started_while_it_was_down()
 
 /// The last process died in a split, so its link is silent and open. A call back is never answered here, and so costs a second.
 #[tokio::test]
-#[ignore = "open bug: BUG-2362"]
-#[should_panic(expected = "it was called back first")]
-async fn open_bug_a_restarted_node_is_greeted_at_once_if_its_last_process_has_long_been_silent() {
+async fn a_restarted_node_is_greeted_at_once_if_its_last_process_has_long_been_silent() {
     let mut fixture = Fixture::plain(&[("east", 1), ("far", 1)]);
     fixture.start("east-1");
     let _unanswered = TcpListener::bind(&fixture.node("far-1").address).unwrap();
