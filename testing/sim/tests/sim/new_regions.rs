@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sennit::{ReadError, Start, Until};
+use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{AppendId, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stream};
 
@@ -74,6 +75,7 @@ fn add_region(world: &mut World, cut_off_from: Option<Origin>) -> Origin {
     old.iter().for_each(|node| world.start(*node));
     world.run_for(25 * SECOND);
     world.mend_all();
+    world.clear_filter();
     world.run_for(5 * SECOND);
     new
 }
@@ -99,6 +101,12 @@ fn a_new_region_gets_from_the_origins_former_members_what_a_third_has_trimmed() 
     replace_members(&mut world);
     expire(&mut world, WEST);
     entries.extend(append(&mut world));
+    // East answers pings, but the new region's pulls are slow to reach it.
+    let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    world.drop_messages(move |it| {
+        matches!(it.shipping(), Some(ShippingMessage::Pull(pull)) if pull.feed.stream == STREAM && pull.until > 0)
+            && east.contains(&it.to)
+    });
     let new = add_region(&mut world, None);
     assert_eq!(read(&mut world, new, Start::Beginning), Ok(entries));
 }
@@ -111,7 +119,7 @@ fn a_new_region_hears_of_a_trim_from_an_origin_whose_members_are_new() {
     expire(&mut world, WEST);
     let entries = append(&mut world);
     replace_members(&mut world);
-    let new = add_region(&mut world, None);
+    let new = add_region(&mut world, Some(EAST));
     assert_eq!(read(&mut world, new, Start::Oldest), Ok(entries));
 }
 
