@@ -193,7 +193,9 @@ impl RemoteRegions {
             region.relayed = Some(ctx.now);
         }
         let paths = &ctx.known.regions.paths;
-        let offers = if ctx.may_exchange_with(origin) { paths.offers.clone() } else { Vec::new() };
+        // A region that has yet to be compared with this one is offered no entries.
+        let is_compared = ctx.may_exchange_with(origin);
+        let offers = paths.offers.iter().filter(|offer| is_compared || offer.is_new()).copied().collect();
         let advert =
             Advert { ping_nanos: nanos, reaches: paths.reaches(ctx.now, origin == ctx.setup.origin), offers };
         Self::send_pong(ctx, from, known_routes, &unreachable, Some(advert));

@@ -133,6 +133,13 @@ pub(crate) struct Offer {
     pub last: Index,
 }
 
+impl Offer {
+    /// Whether the stream has no more than its opening record.
+    pub fn is_new(&self) -> bool {
+        self.last <= 1
+    }
+}
+
 #[derive(Clone, Debug, Wire)]
 pub struct RegionPing {
     /// The caller's region and address, since the callee may never have heard of it.

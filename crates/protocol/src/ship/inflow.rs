@@ -53,6 +53,8 @@ const SMOOTHING: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Demand {
     pub feeds: u64,
+    /// Whether all of their streams have only just begun, and so have no backlog.
+    pub is_new: bool,
     /// Whether any of them was over a second behind, or idle.
     pub is_old: bool,
     /// The longest that any has waited for a record that its source has.
@@ -149,6 +151,8 @@ impl Inflow {
         let carried_bytes = bytes_per_s * ctx.known.regions.paths.round_trip(key.node).as_secs_f64();
         let first_bytes = if !demand.is_old && ctx.known.regions.is_stable(ctx.now, region) {
             FIXED_WINDOW_BYTES
+        } else if demand.is_new {
+            share_of(ctx, LIVE_BYTES, demand).min(MAX_IDLE_BYTES)
         } else {
             share_of(ctx, FIRST_BYTES, demand).max(carried_bytes as u64).min(FIXED_WINDOW_BYTES)
         };

@@ -9,7 +9,7 @@ use super::receiver::MirrorReceiver;
 use super::shared_credit::max_windows;
 use super::slow_paths::SlowPaths;
 use super::sources::is_old;
-use crate::context::NodeContext;
+use crate::context::{NodeContext, Stock};
 use crate::diagnostics::DIAGNOSTICS;
 use crate::flow::THIN_BYTES_PER_S;
 use crate::messages::SessionKey;
@@ -103,7 +103,14 @@ impl Sessions {
 fn demand_of(ctx: &NodeContext, feeds: &[&mut MirrorReceiver]) -> Demand {
     Demand {
         feeds: feeds.len() as u64,
+        is_new: feeds.iter().all(|it| is_new(ctx, it)),
         is_old: feeds.iter().any(|it| is_old(ctx, it.feed.stream)),
         lateness: feeds.iter().map(|it| it.lateness(ctx.now)).max().unwrap_or_default(),
     }
+}
+
+/// Whether the copy is empty, and its source says that the stream has only just begun.
+fn is_new(ctx: &NodeContext, receiver: &MirrorReceiver) -> bool {
+    let stock = ctx.known.regions.paths.stock(ctx.now, receiver.source.1, receiver.feed.stream);
+    receiver.next == 1 && matches!(stock, Stock::Has(offer) if offer.is_new())
 }

@@ -86,10 +86,9 @@ fn a_steady_load_costs_no_more_than_it_did() {
     judge(&[3, 3, 3], 30_000, 15_000, [93, 66, 64, 14, 42]);
 }
 
+/// BUG-2182.
 #[test]
-#[ignore = "open bug: BUG-2182"]
-#[should_panic(expected = "deliveries took")]
-fn open_bug_a_load_that_begins_just_after_regions_meet_is_delivered_on_time() {
+fn a_load_that_begins_just_after_regions_meet_is_delivered_on_time() {
     judge_after(Duration::from_millis(500), &[3, 3, 3], 30_000, 15_000, [105, 165, 70, 16, 42]);
 }
 
