@@ -39,7 +39,7 @@ impl CopyWindow {
         if let Some(bytes) = &mut self.bytes
             && self.is_full.contains(&true)
         {
-            let allowed = self.usual * 3 / 2 + SLACK * if super::trial('C') { 3 } else { 1 };
+            let allowed = self.usual * 3 / 2 + SLACK;
             *bytes *= allowed.div_duration_f64(took).clamp(0.25, 1.25).sqrt();
         } else if !has_backlog || took < self.usual {
             self.usual = (self.usual * (WRITES - 1) + took) / WRITES;

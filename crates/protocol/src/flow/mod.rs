@@ -27,12 +27,6 @@ use self::pacer::{DelayFilter, Pacer};
 use crate::messages::Timing;
 use crate::timeouts::{COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
 
-pub(crate) fn trial(switch: char) -> bool {
-    static SWITCHES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    SWITCHES.contains(switch)
-}
-
 /// A link is thin if no burst has come this fast.
 pub(crate) const THIN_BYTES_PER_S: f64 = 6e6;
 

@@ -166,10 +166,7 @@ impl Pacer {
         self.delay = Duration::ZERO;
         for (factor, ticks) in STANDING {
             let lowest = self.readings[..ticks].iter().copied().fold(reading, Duration::min);
-            if lowest
-                > MIN_TARGET * if super::trial('Q') && self.peak_bytes_per_s > 100e6 { 3 } else { 1 }
-                    + factor * self.jitter
-            {
+            if lowest > MIN_TARGET + factor * self.jitter {
                 self.delay = self.delay.max(lowest);
             }
         }
@@ -179,7 +176,7 @@ impl Pacer {
         let is_draining =
             self.queue.is_some_and(|(at, delay)| now - at < CUT_INTERVAL || self.delay < delay * 3 / 4);
         // A queue that class 4 had no part in says nothing of the rate that it could have.
-        if super::trial('N') || is_draining || self.used_bytes_per_s < MIN_BYTES_PER_S as f64 / 2.0 {
+        if is_draining || self.used_bytes_per_s < MIN_BYTES_PER_S as f64 / 2.0 {
             return;
         }
         reached!("background work gave way to a queue");

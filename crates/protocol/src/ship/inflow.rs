@@ -16,7 +16,7 @@ use sennit_wire::{Origin, Time};
 
 use super::shared_credit::{Claim, NODE_CREDIT_BYTES, OWN_BYTES};
 use crate::context::{NodeContext, Relays};
-use crate::flow::{THIN_BYTES_PER_S, trial};
+use crate::flow::THIN_BYTES_PER_S;
 use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
 use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
 
@@ -57,8 +57,6 @@ pub(super) struct Demand {
     pub is_new: bool,
     /// Whether any of them was over a second behind, or idle.
     pub is_old: bool,
-    /// Whether the source has told each of them where its stream ends.
-    pub is_known: bool,
     /// The longest that any has waited for a record that its source has.
     pub lateness: Duration,
 }
@@ -247,9 +245,6 @@ impl Inflow {
         }
         if tally.backlog_bytes == 0 && !self.demand.is_old {
             window_bytes = window_bytes.max(share_of(ctx, LIVE_BYTES, self.demand));
-            if trial('H') {
-                window_bytes = window_bytes.max(((self.bytes_per_s * 4.0) as u64).min(OWN_BYTES));
-            }
         }
         self.window_bytes = Some(window_bytes);
     }
@@ -258,28 +253,6 @@ impl Inflow {
         let streams = ctx.setup.layout.all_lanes().count() * ctx.remote_origins().count();
         let burst_bytes_per_s = self.flight.burst_bytes_per_s(ctx);
         let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / 3.0 } else { BURST_TRUST };
-        let took = (self.flight.arrived_at - self.flight.began).saturating_sub(self.flight.longest_wait.0);
-        let trust = if (trial('T') && burst_bytes_per_s >= 100e6)
-            || (trial('U') && took <= RESOLUTION && burst_bytes_per_s >= THIN_BYTES_PER_S)
-        {
-            1.0
-        } else {
-            trust
-        };
-        if trial('t') && self.backlog_bytes > 1 << 20 {
-            super::sessions::trace(
-                ctx,
-                format!(
-                    "F {} feeds {} bytes {} took {took:?} wait {:?} burst {:.0} window {}",
-                    key.node,
-                    self.demand.feeds,
-                    self.flight.bytes,
-                    self.flight.longest_wait,
-                    burst_bytes_per_s / 1e6,
-                    self.window_bytes()
-                ),
-            );
-        }
         let share = trust * self.demand.feeds as f64 / streams as f64;
         let bytes_per_s = self.flight.bytes_per_s().max(burst_bytes_per_s * share);
         let round_trip = ctx.known.regions.paths.round_trip(key.node);
@@ -319,8 +292,7 @@ impl Inflow {
         if !is_level || !ctx.known.regions.is_stable(ctx.now, self.region) {
             self.level_since = ctx.now;
         }
-        let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT
-            || (trial('L') && is_level && self.demand.is_known);
+        let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT;
         self.floor_bytes = if is_settled {
             share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES)
         } else {

@@ -91,7 +91,7 @@ impl Mirror {
                 break;
             }
             if let Some(receiver) = self.receiver.as_ref().filter(|it| it.is_foreign)
-                && let Some(cutoff) = missed_cutoff(ctx, &record).filter(|_| !crate::flow::trial('2'))
+                && let Some(cutoff) = missed_cutoff(ctx, &record)
             {
                 // If it is unclear whose trim this is, a fresh receiver finds out.
                 if !receiver.is_mixed {

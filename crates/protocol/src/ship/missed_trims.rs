@@ -30,7 +30,7 @@ impl MissedTrims {
     /// Whether this region is to take over that region's trim.
     pub fn counts(&self, ctx: &NodeContext, stream: Stream, region: Origin) -> bool {
         if !ctx.map.retired.contains(&stream.origin) {
-            return region == stream.origin || crate::flow::trial('1');
+            return region == stream.origin;
         }
         let through = self.through(ctx.now, region);
         let keeps_no_more =
@@ -40,9 +40,7 @@ impl MissedTrims {
 
     /// Whether the region is of no use as a source for now.
     pub fn rules_out(&self, ctx: &NodeContext, stream: Stream, region: Origin) -> bool {
-        self.through(ctx.now, region).is_some()
-            && !crate::flow::trial('3')
-            && !self.counts(ctx, stream, region)
+        self.through(ctx.now, region).is_some() && !self.counts(ctx, stream, region)
     }
 
     fn through(&self, now: Time, region: Origin) -> Option<Stamp> {

@@ -18,7 +18,6 @@ use crate::timeouts::PULL_INTERVAL;
 #[derive(Default)]
 pub(super) struct Sessions {
     pub inflows: BTreeMap<SessionKey, Inflow>,
-    stored_bytes: u64,
     pub slow_paths: SlowPaths,
     /// The nodes whose links have opened since the last tick.
     pub opened: BTreeSet<NodeId>,
@@ -46,23 +45,6 @@ impl Sessions {
         for ((key, inflow), max_bytes) in self.inflows.iter_mut().zip(max_windows(&claims)) {
             let is_due = ctx.is_period_start(PULL_INTERVAL) || self.opened.contains(&key.node);
             inflow.tick(ctx, *key, max_bytes, is_due);
-        }
-        if crate::flow::trial('t') && ctx.is_period_start(PULL_INTERVAL) {
-            let report = ctx.flow.scheduler.report(&ctx.flow.interval);
-            let copy = ctx.flow.scheduler.copy_window.bytes(ctx.setup.tuning.unsynced_copy_bytes);
-            let remote = || self.inflows.values().filter(|it| it.region != ctx.setup.origin);
-            trace(
-                ctx,
-                format!(
-                    "S {} {} {} {} {} {copy} {}",
-                    ctx.flow.scheduler.inbound_backlog_bytes,
-                    remote().map(Inflow::window_bytes).sum::<u64>(),
-                    self.inflows.values().map(|it| it.held_bytes).sum::<u64>(),
-                    report.ingress_bytes_per_s,
-                    report.egress_bytes_per_s,
-                    self.stored_bytes
-                ),
-            );
         }
         self.opened.clear();
         self.slow_paths.tick(ctx, &self.inflows);
@@ -106,7 +88,6 @@ impl Sessions {
     }
 
     pub fn record_stored(&mut self, key: SessionKey, bytes: u64) {
-        self.stored_bytes += bytes;
         if let Some(inflow) = self.inflows.get_mut(&key) {
             inflow.held_bytes = inflow.held_bytes.saturating_sub(bytes);
         }
@@ -119,24 +100,11 @@ impl Sessions {
     }
 }
 
-pub(super) fn trace(ctx: &NodeContext, words: String) {
-    let mut file = std::fs::File::options()
-        .append(true)
-        .create(true)
-        .open(std::env::var("TRIAL_TRACE").unwrap())
-        .unwrap();
-    let admitted = crate::context::RemoteRegions::admitted_here(ctx)[sennit_wire::Origin(0)].0;
-    let line =
-        format!("{} {} {} {admitted} {words}\n", ctx.clocks.wall_ms, ctx.setup.origin.0, ctx.setup.me.node.0);
-    std::io::Write::write_all(&mut file, line.as_bytes()).unwrap();
-}
-
 fn demand_of(ctx: &NodeContext, feeds: &[&mut MirrorReceiver]) -> Demand {
     Demand {
         feeds: feeds.len() as u64,
         is_new: feeds.iter().all(|it| is_new(ctx, it)),
         is_old: feeds.iter().any(|it| is_old(ctx, it.feed.stream)),
-        is_known: feeds.iter().all(|it| it.offered.is_some()),
         lateness: feeds.iter().map(|it| it.lateness(ctx.now)).max().unwrap_or_default(),
     }
 }
