@@ -133,6 +133,7 @@ Older entries use earlier words:
 | 360 | [When replication overruns the turn](360-when-replication-overruns-the-turn.md) | In use |
 | 450 | [Callers that wait for each answer](450-callers-that-wait-for-each-answer.md) | In use |
 | 451 | [What new schedules showed of catch-ups](451-what-new-schedules-showed-of-catch-ups.md) | In use |
+| 480 | [Credit ahead of the load](480-credit-ahead-of-the-load.md) | In use |
 | 361 | [Where the protocol's time goes](361-where-the-protocols-time-goes.md) | In use |
 | 280 | [A link measures itself, and keeps a fixed number of connections](280-a-link-measures-itself.md) | In use |
 

@@ -255,7 +255,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2142](bug-2142-two-runs-of-a-restore-could-spoil-each-other.md) | high | fixed | Two runs of a restore could spoil each other's objects |
 | [2180](bug-2180-a-shared-replica-showed-a-half-restored-state.md) | medium | fixed | A shared state machine showed a state that was half restored |
 | [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | fixed | Shipping's sessions can hold more than the node's shared credit |
-| [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | **open** | A load that begins just after regions meet waits for credit |
+| [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | fixed | A load that begins just after regions meet waits for credit |
 | [2190](bug-2190-former-members-took-turns-to-refuse.md) | high | fixed | Former members took turns to refuse a copy for ever |
 | [2280](bug-2280-a-change-of-coordinator-crashed-librdkafkas-admin-client.md) | low | fixed | A change of coordinator crashed librdkafka's admin client |
 | [2320](bug-2320-an-idle-streams-last-entries-stayed-in-the-bucket.md) | low | fixed | Retention left an idle stream's last entries in the bucket |
@@ -264,7 +264,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2341](bug-2341-a-merged-topic-missed-the-shards-of-a-raise.md) | high | fixed | A merged topic's consumer missed the shards of a raise |
 | [2360](bug-2360-a-guard-in-a-raise-was-called-a-mistake.md) | medium | fixed | A guard in the middle of a raise was called a mistake |
 | [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | fixed | One link of a starved `sennit dev` stayed down for over a minute |
-| [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | **open** | A node that restarted in a split made its heal late |
+| [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | fixed | A node that restarted in a split made its heal late |
 | [2380](bug-2380-a-raise-parted-the-entries-of-a-tag.md) | high | fixed | A raise parted the entries of a tag, and guards passed wrongly |
 | [2381](bug-2381-an-old-topic-counted-and-trimmed-its-old-shards.md) | medium | fixed | A `Topic` from before a raise counted and trimmed only its old shards |
 | [2382](bug-2382-a-raise-could-shut-a-group.md) | medium | fixed | A raise could shut a group for good |

@@ -8,7 +8,7 @@
 //! A small window arrives in one burst, whose speed shows the link's, as a packet train does. So the window goes at once to
 //! this session's share of that speed. A wait that is the link's own delay therefore never shrinks it.
 //!
-//! See journal/291.
+//! See journal/291 and 480.
 
 use std::time::Duration;
 
@@ -29,6 +29,10 @@ const FIRST_BYTES: u64 = 96 << 10;
 /// They have this much together, at least, while there is no backlog.
 const LIVE_BYTES: u64 = 4 << 20;
 
+/// A session with no backlog has credit for this much of its traffic, so that a hot spot need not wait for more. Credit
+/// costs nothing until it is used.
+const SURGE: Duration = Duration::from_secs(8);
+
 /// An idle session has no more, since its link may be thin.
 const MAX_IDLE_BYTES: u64 = 768 << 10;
 
@@ -39,6 +43,9 @@ const MAX_GROWTH: u64 = 32;
 
 /// A burst shows all of a link's speed, of which appends may leave only this much.
 const BURST_TRUST: f64 = 0.125;
+
+/// A burst this fast is trusted whole. The pacer finds what appends leave of such a link.
+const FAST_BYTES_PER_S: f64 = 100e6;
 
 /// No flight is taken to be shorter.
 const RESOLUTION: Duration = Duration::from_millis(1);
@@ -126,15 +133,19 @@ impl Flight {
         self.bytes as f64 / (self.arrived_at - self.began).max(RESOLUTION).as_secs_f64()
     }
 
+    fn burst_time(&self) -> Duration {
+        (self.arrived_at - self.began).saturating_sub(self.longest_wait.0)
+    }
+
     /// A thin link's own queues pass for jitter, so none is allowed for there.
     fn burst_bytes_per_s(&self, ctx: &NodeContext) -> f64 {
-        let (wait, first_bytes) = self.longest_wait;
+        let (_, first_bytes) = self.longest_wait;
         let spread = if ctx.flow.scheduler.is_link_thin {
             Duration::ZERO
         } else {
             ctx.flow.scheduler.inbound_spread()
         };
-        let took = (self.arrived_at - self.began).saturating_sub(wait + spread);
+        let took = self.burst_time().saturating_sub(spread);
         (self.bytes - first_bytes) as f64 / took.max(RESOLUTION).as_secs_f64()
     }
 }
@@ -244,7 +255,9 @@ impl Inflow {
             self.flight = Flight::new(ctx.now, self.allowed.max(self.received.saturating_add(window_bytes)));
         }
         if tally.backlog_bytes == 0 && !self.demand.is_old {
-            window_bytes = window_bytes.max(share_of(ctx, LIVE_BYTES, self.demand));
+            let surge_bytes = (self.bytes_per_s * SURGE.as_secs_f64()) as u64;
+            window_bytes =
+                window_bytes.max(share_of(ctx, LIVE_BYTES, self.demand)).max(surge_bytes.min(OWN_BYTES));
         }
         self.window_bytes = Some(window_bytes);
     }
@@ -252,7 +265,15 @@ impl Inflow {
     fn resize(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
         let streams = ctx.setup.layout.all_lanes().count() * ctx.remote_origins().count();
         let burst_bytes_per_s = self.flight.burst_bytes_per_s(ctx);
-        let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / 3.0 } else { BURST_TRUST };
+        // A burst that was too quick to time already understates its link.
+        let is_fast = burst_bytes_per_s >= FAST_BYTES_PER_S || self.flight.burst_time() <= RESOLUTION;
+        let trust = if burst_bytes_per_s < THIN_BYTES_PER_S {
+            BURST_TRUST / 3.0
+        } else if is_fast {
+            1.0
+        } else {
+            BURST_TRUST
+        };
         let share = trust * self.demand.feeds as f64 / streams as f64;
         let bytes_per_s = self.flight.bytes_per_s().max(burst_bytes_per_s * share);
         let round_trip = ctx.known.regions.paths.round_trip(key.node);
