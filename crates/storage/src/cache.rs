@@ -9,6 +9,7 @@ use std::ops::Range;
 use sennit_wire::{Index, Record, Seek, Shard, StreamState};
 
 use crate::Lsn;
+use crate::admission_cache::AdmissionCache;
 use crate::shard_masks::{self, ShardMasks};
 
 /// About what a parsed header and the allocations around it take.
@@ -29,18 +30,10 @@ pub struct Cache {
     dropped: usize,
     /// For the whole blocks that a reader of few shards has passed through.
     masks: RefCell<BTreeMap<usize, ShardMasks>>,
-    /// For the blocks whose admissions have been read.
-    admissions: RefCell<BTreeMap<usize, AdmissionChunks>>,
+    /// Only a local stream's is filled. It has a budget of its own.
+    pub admissions: AdmissionCache,
     /// When the stream was last asked for, by the wall clock.
     pub read_ms: u64,
-}
-
-/// The admissions of a block's first records, side by side. Every read to the end needs those of hundreds of records.
-#[derive(Debug, Default)]
-struct AdmissionChunks {
-    bytes: Vec<u8>,
-    /// Where each record's end.
-    ends: Vec<usize>,
 }
 
 fn cost(record: &Record) -> u64 {
@@ -77,6 +70,7 @@ impl Cache {
 
     /// Drops every record that begins at or before `index`, whether or not it is on disk yet.
     pub fn drop_through(&mut self, index: Index) {
+        self.admissions = AdmissionCache::default();
         while let Some((record, _)) = self.records.pop_front_if(|(record, _)| record.first_index() <= index) {
             self.forget(&record);
         }
@@ -86,7 +80,6 @@ impl Cache {
         self.bytes -= cost(oldest);
         self.before = Some(*oldest.stream_state());
         self.masks.get_mut().remove(&(self.dropped / shard_masks::RECORDS));
-        self.admissions.get_mut().remove(&(self.dropped / shard_masks::RECORDS));
         self.dropped += 1;
     }
 
@@ -140,27 +133,6 @@ impl Cache {
             *slot == last || known.1 >> bit & 1 == 1
         };
         slots.filter(may_hold).map(|slot| &self.records[slot].0)
-    }
-
-    /// The chunks of [`Shard::ADMISSIONS`] in these slots, unless they begin in a block that has lost records.
-    pub fn admissions_in(&self, slots: Range<usize>) -> Option<Vec<u8>> {
-        let (mut found, mut blocks) = (Vec::new(), self.admissions.borrow_mut());
-        for block in (self.dropped + slots.start) / shard_masks::RECORDS
-            ..(self.dropped + slots.end).div_ceil(shard_masks::RECORDS)
-        {
-            let first = (block * shard_masks::RECORDS).checked_sub(self.dropped)?;
-            let (AdmissionChunks { bytes, ends }, end) =
-                (blocks.entry(block).or_default(), slots.end.min(first + shard_masks::RECORDS));
-            for record in self.in_slots(end.min(first + ends.len())..end) {
-                record
-                    .find_chunks(&[Shard::ADMISSIONS])
-                    .for_each(|chunk| bytes.extend_from_slice(&record.bytes()[chunk]));
-                ends.push(bytes.len());
-            }
-            let start = slots.start.checked_sub(first + 1).map_or(0, |before| ends[before]);
-            found.extend_from_slice(&bytes[start..ends[end - first - 1]]);
-        }
-        Some(found)
     }
 
     fn mask(&self, block: usize, shards: &[Shard]) -> u64 {

@@ -20,6 +20,7 @@ macro_rules! reached {
     };
 }
 
+mod admission_cache;
 mod archive;
 mod cache;
 mod catalog;

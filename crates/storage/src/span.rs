@@ -11,7 +11,7 @@ use crate::disk::{Disk, read_or_zero};
 use crate::extent_map::ExtentId;
 use crate::format::blob;
 use crate::format::index::{
-    Extent, ExtentTable, Location, Posting, ShardEntry, TableAt, decode_postings, decode_rows,
+    Extent, ExtentTable, Location, Posting, ShardEntry, TableAt, decode_postings, decode_rows, find_postings,
 };
 use crate::format::item::{HEADER_BYTES, Item, ItemHeader};
 use crate::format::names::SegmentId;
@@ -163,19 +163,21 @@ impl Span {
         Ok(())
     }
 
-    /// The chunks of the wanted shards among these records, in the order that they lie on disk.
+    /// The chunks in these records of some ascending shards, or else of all, in the order that they lie on disk.
     pub fn postings(
         &self,
         disk: &dyn Disk,
         records: RangeInclusive<Index>,
-        wanted: impl Fn(Shard) -> bool,
+        only: Option<&[Shard]>,
     ) -> Result<Vec<Posting>, ReadFault> {
         let rows = self.row(*records.start())..=self.row(*records.end());
         let mut postings = Vec::new();
         match &self.extent.table {
             ExtentTable::Draft(draft) => {
                 for row in rows {
-                    let chunks = draft.rows[row].chunks().filter(|(_, chunk)| wanted(chunk.shard));
+                    let chunks = draft.rows[row].chunks().filter(|(_, chunk)| {
+                        only.is_none_or(|only| only.binary_search(&chunk.shard).is_ok())
+                    });
                     postings.extend(chunks.map(|(offset, chunk)| Posting {
                         row: row as u32,
                         offset,
@@ -185,15 +187,10 @@ impl Span {
                 }
             }
             ExtentTable::Filed(table) => {
-                let (mut blobs, mut end) = (Vec::new(), 0);
-                for entry in self.shards(disk, table)? {
-                    let start = end;
-                    end += entry.postings_bytes as usize;
-                    blobs.extend(wanted(entry.shard).then_some(start..end));
-                }
-                if end != table.postings_bytes as usize {
-                    return Err(ReadFault::Table(self.id));
-                }
+                let shards = self.read_table(disk, table, 0, table.shards_bytes.into())?;
+                let blobs =
+                    blob::body(&shards).and_then(|body| find_postings(body, only, table.postings_bytes).ok());
+                let blobs = blobs.ok_or(ReadFault::Table(self.id))?;
                 let Some((first, last)) = blobs.first().zip(blobs.last()) else { return Ok(postings) };
                 let offset = u64::from(table.shards_bytes) + u64::from(table.rows_bytes) + first.start as u64;
                 let bytes = self.read_table(disk, table, offset, (last.end - first.start) as u64)?;

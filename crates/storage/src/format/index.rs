@@ -16,6 +16,7 @@
 //! Until the file is written, an extent's table is a [`Draft`] in memory.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -123,6 +124,35 @@ pub struct ShardEntry {
     pub shard: Shard,
     pub newest: Stamp,
     pub postings_bytes: u32,
+}
+
+/// Where some ascending shards' postings are, or else all, given a table's encoded [`ShardEntry`]s.
+///
+/// A table may have thousands of shards, and a narrow read looks in dozens of tables. So this decodes no more than it must.
+pub fn find_postings(
+    mut entries: &[u8],
+    mut only: Option<&[Shard]>,
+    postings_bytes: u32,
+) -> Result<Vec<Range<usize>>, Malformed> {
+    let (mut found, mut start) = (Vec::new(), 0_u32);
+    for _ in 0..take_varint(&mut entries)? {
+        let shard = Shard(take_varint(&mut entries)?);
+        Stamp::take(&mut entries)?;
+        let end = start.checked_add(take_number(&mut entries)?).filter(|end| *end <= postings_bytes);
+        let end = end.ok_or(Malformed("postings go beyond their table"))?;
+        while let Some([next, later @ ..]) = only
+            && *next < shard
+        {
+            only = Some(later);
+        }
+        match only {
+            Some([]) => break,
+            Some([next, ..]) if *next > shard => {}
+            _ => found.push(start as usize..end as usize),
+        }
+        start = end;
+    }
+    Ok(found)
 }
 
 /// Where one chunk is.

@@ -309,7 +309,7 @@ fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> (Index, u64, Op
         through = records.last().map_or(through, |last| last.index().min(through));
         match (through == span.last, span.segment.is_pack) {
             (false, _) => Ok(()),
-            (true, false) => span.postings(disk, through..=through, |_| true).map(drop),
+            (true, false) => span.postings(disk, through..=through, None).map(drop),
             (true, true) => PackedSpan::open(span, disk)?.shards(None).map(drop),
         }
     };

@@ -224,8 +224,7 @@ impl SpanReader<'_> {
                 span: number,
                 index: if query.max_bytes == 0 { first } else { self.last(number, first)? },
             };
-            let postings =
-                span.postings(self.disk, first..=through.index, |shard| selection.contains(shard))?;
+            let postings = span.postings(self.disk, first..=through.index, Some(selection.listed()))?;
             let (mut count, mut size) = (0, 0);
             for of_record in postings.chunk_by(|left, right| left.row == right.row) {
                 count += of_record.len();

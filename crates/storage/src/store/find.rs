@@ -168,6 +168,9 @@ impl Store {
         if self.is_trimmed(log, query) {
             return ReadPlan::Answer(Answer::Trimmed);
         }
+        if let Some(plan) = plan_for_admissions(query, log) {
+            return plan;
+        }
         let seek = Seek { from: query.seek.from.max(log.trim.index() + 1), ..query.seek };
         let tip = log.tip.index();
         match (&query.want, seek.is_reached_by(&log.tip.stream_state), &log.tip.open_reservations) {
@@ -358,22 +361,16 @@ fn plan_for_few_shards(query: &Query, cache: &Cache, slots: Range<usize>) -> Opt
     let affordable = slots.start..slots.end.min(slots.start + MAX_CACHED_RECORDS);
     let slots = cache.slots_through(affordable, |record| query.ends_at(record.stream_state().closed));
     let cost = slots.len() * shards.len().max(1);
-    let answer = all_admissions(query, cache, slots.clone())
-        .unwrap_or_else(|| query.answer_from(cache.holding(slots, shards)));
-    Some(ReadPlan::Scanned { answer, cost })
+    Some(ReadPlan::Scanned { answer: query.answer_from(cache.holding(slots, shards)), cost })
 }
 
-/// The answer to a query for the admissions, if one page has room for those of all these records.
-fn all_admissions(query: &Query, cache: &Cache, slots: Range<usize>) -> Option<Answer> {
-    let Want::Chunks(selection) = &query.want else { return None };
-    if selection.listed() != [Shard::ADMISSIONS] || slots.len() * MIN_CHUNK_BYTES > query.limit_bytes() {
+fn plan_for_admissions(query: &Query, log: &StreamLog) -> Option<ReadPlan> {
+    let is_for_admissions = matches!(&query.want, Want::Chunks(it) if it.listed() == [Shard::ADMISSIONS]);
+    if !is_for_admissions || query.seek.is_reached_by(&log.trim.through) {
         return None;
     }
-    let chunks = cache.admissions_in(slots.clone()).filter(|it| it.len() < query.limit_bytes())?;
-    let last = cache.in_slots(slots.end - 1..slots.end).next()?.header();
-    let mut page = page_through(&last.stream_state, &last.open_reservations, selection);
-    page.fragments.extend((!chunks.is_empty()).then(|| chunks.into()));
-    Some(Answer::Page(page))
+    let (page, records) = log.cache.admissions.page(query)?;
+    Some(ReadPlan::Scanned { answer: Answer::Page(page), cost: records })
 }
 
 fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> ReadPlan {

@@ -58,6 +58,8 @@ use crate::{Answer, Disk, Done, Failure, Identity, Job, Lsn, OpenError, Options,
 
 /// The fractions of the cache that one stream's backlog may take, and that one eviction frees.
 const BACKLOG_FRACTION: u64 = 64;
+/// Admissions take up to this part of `cache_bytes` again. By default that is over a minute of a busy region's.
+const ADMISSIONS_FRACTION: u64 = 8;
 const EVICTION_FRACTION: u64 = 1024;
 
 /// How long a disk is reported as failing after a read error.
@@ -246,6 +248,11 @@ impl Store {
         log.grown_bytes += record.bytes().len() as u64;
         let before = log.cache.bytes();
         log.cache.push(&log.tip.stream_state, record.clone(), lsn);
+        if record.header().stream.origin == self.identity.origin {
+            let max_bytes =
+                self.options.cache_bytes / ADMISSIONS_FRACTION / u64::from(self.identity.layout.lanes);
+            log.cache.admissions.push(&log.tip.stream_state, &record, max_bytes as usize);
+        }
         // A backlog passes through once, and the allocator could not reuse what it pushed out.
         if record.is_bundle() {
             log.cache.shed_to(self.options.cache_bytes / BACKLOG_FRACTION, self.writer.durable);

@@ -235,6 +235,24 @@ fn reads_from_bookmarks_take_one_page_of_each_stream_and_share_their_question_to
     scene.finish();
 }
 
+/// BUG-2760: beyond 1,024 epochs, it asked for each remote entry's admission by itself.
+#[test]
+fn a_poll_of_a_quiet_shard_that_has_waited_takes_few_reads() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 3, SHARDS));
+    let (writer, session) = (world.new_session(FAR), world.new_session(EAST));
+    for step in 0..3000 {
+        world.append(writer, &[if step % 30 == 0 { 0 } else { 1 + step % (SHARDS - 1) }]);
+        world.run_for(Duration::from_millis(10));
+    }
+    world.run_for(SECOND);
+    let reads = world.count_messages(|it| matches!(it.request(), Some(Request::Read(_))));
+    let poll = world.read(session, &[0], Start::Beginning, Until::End);
+    world.run_for(SECOND);
+    assert_eq!((world.reading(poll).delivered.len(), &world.reading(poll).ending), (100, &Some(Ok(()))));
+    assert!(reads.count() <= 15, "it took {} reads", reads.count());
+    world.finish();
+}
+
 /// No other entry brings its client an update, and in a busy lane its own may come before they are admitted.
 #[test]
 fn a_lone_tail_of_a_quiet_shard_gets_each_remote_entry_promptly() {

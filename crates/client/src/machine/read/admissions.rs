@@ -12,6 +12,7 @@ use sennit_wire::{
     Shard, Stamp, Stream, StreamState, Time, Wire, chunks,
 };
 
+use super::cursor::Cursor;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 
@@ -21,6 +22,13 @@ const ADMISSION_BYTES: u32 = 32;
 const MAX_UNASKED: usize = 8;
 
 const MAX_PAGE_BYTES: u32 = 32 << 10;
+const PAGE_EPOCHS: u64 = (MAX_PAGE_BYTES / ADMISSION_BYTES) as u64;
+
+/// A full page costs a node about as much as so many leaps: from memory, and from disk.
+const LEAPS_FOR_RECENT_PAGE: usize = 2;
+const LEAPS_FOR_OLD_PAGE: usize = 16;
+/// By default a node has the admissions of at least this many epochs in memory.
+const RECENT_EPOCHS: u64 = 1 << 14;
 
 #[derive(Clone, Copy)]
 pub struct SeenAdmission {
@@ -176,11 +184,22 @@ impl AdmissionCursor {
         let (clock, deps) = self.end.as_ref()?;
         let epochs =
             self.awaited.iter().map(|(origin, awaited)| deps[origin].0.saturating_sub(awaited.0)).max()?;
-        (epochs <= u64::from(MAX_PAGE_BYTES / ADMISSION_BYTES) && clock.epoch() > self.known_through)
-            .then_some(*clock)
+        (epochs <= PAGE_EPOCHS && clock.epoch() > self.known_through).then_some(*clock)
     }
 
-    pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
+    /// Whether the entries that the remote cursors hold would take more leaps than a full page is worth.
+    fn is_page_cheaper(&self, remote: &[Cursor], admitted: &EpochVector) -> bool {
+        let is_recent =
+            self.awaited.iter().all(|(origin, it)| admitted[origin].0.saturating_sub(it.0) < RECENT_EPOCHS);
+        let leaps = remote.iter().flat_map(|cursor| {
+            let page_end = self.awaited[cursor.stream.origin].0.saturating_add(PAGE_EPOCHS);
+            cursor.buffer.epochs().take_while(move |epoch| epoch.0 < page_end)
+        });
+        let worth = if is_recent { LEAPS_FOR_RECENT_PAGE } else { LEAPS_FOR_OLD_PAGE };
+        leaps.take(worth).count() == worth
+    }
+
+    pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp, remote: &[Cursor]) {
         // The first read is sent before the cursors have said how far their shards are quiet. So it may be for an
         // admission that is of no use, and that only a failing bucket has.
         let is_outdated = |(awaited, sent): &mut (EpochVector, Time)| {
@@ -205,7 +224,8 @@ impl AdmissionCursor {
         let fruitful = std::mem::take(&mut self.fruitful);
         let max_bytes = fruitful.saturating_add(1).saturating_mul(4 * ADMISSION_BYTES).min(MAX_PAGE_BYTES);
         let near_end = self.near_end();
-        let max_bytes = if near_end.is_some() { MAX_PAGE_BYTES } else { max_bytes };
+        let is_full = near_end.is_some() || self.is_page_cheaper(remote, &ctx.view.deps);
+        let max_bytes = if is_full { MAX_PAGE_BYTES } else { max_bytes };
         let (stream, selection) = (self.stream, Selection::Only(vec![Shard::ADMISSIONS]));
         ctx.read(self.call, |id| Read {
             id,

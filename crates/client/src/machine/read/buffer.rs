@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use sennit_wire::{Gap, Index, NodeId, Selection, Shard, Stamp, Stream};
+use sennit_wire::{Epoch, Gap, Index, NodeId, Selection, Shard, Stamp, Stream};
 
 use crate::ReadError;
 use crate::machine::Entry;
@@ -108,6 +108,14 @@ impl Buffer {
             (Some(plain), Some(atomic)) => Some(plain.min(atomic.stamp)),
             (plain, atomic) => plain.or(atomic.map(|atomic| atomic.stamp)),
         }
+    }
+
+    /// The epochs that its plain entries have, ascending.
+    pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
+        let epoch_at = |place| self.plain.get(place).map(|entry: &Entry| entry.stamp.epoch());
+        std::iter::successors(epoch_at(0), move |last| {
+            epoch_at(self.plain.partition_point(|entry| entry.stamp.epoch() <= *last))
+        })
     }
 
     /// Takes the entry whose stamp [`Self::front`] has just given.

@@ -391,7 +391,7 @@ impl Pass {
             has_news |= self.merge.share(ctx);
         }
         self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
-        self.merge.admissions.ask(ctx, newest);
+        self.merge.admissions.ask(ctx, newest, &self.merge.remote);
         if !has_news {
             self.check_progress(ctx)?;
             self.check_barred(ctx)?;
