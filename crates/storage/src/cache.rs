@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use sennit_wire::{Index, Record, Seek, Shard, StreamState};
+use sennit_wire::{Epoch, Index, Record, Seek, Shard, Stamp, StreamState};
 
 use crate::Lsn;
 use crate::admission_cache::AdmissionCache;
@@ -22,18 +22,28 @@ const UNREAD_BYTES: u64 = 1 << 20;
 /// Consecutive records that end at the tip.
 #[derive(Debug, Default)]
 pub struct Cache {
-    records: VecDeque<(Record, Lsn)>,
+    records: VecDeque<Slot>,
     /// The record before the first, if it is known.
     before: Option<StreamState>,
     bytes: u64,
     /// How many records have left. Counting those too, the records fall into blocks.
     dropped: usize,
-    /// For the whole blocks that a reader of few shards has passed through.
+    /// For the blocks that a reader of few shards has passed through.
     masks: RefCell<BTreeMap<usize, ShardMasks>>,
     /// Only a local stream's is filled. It has a budget of its own.
     pub admissions: AdmissionCache,
     /// When the stream was last asked for, by the wall clock.
     pub read_ms: u64,
+}
+
+/// It repeats what searches need of the record's header, since each step would otherwise miss the processor's cache twice.
+#[derive(Debug)]
+struct Slot {
+    record: Record,
+    lsn: Lsn,
+    index: Index,
+    clock: Stamp,
+    closed: Epoch,
 }
 
 fn cost(record: &Record) -> u64 {
@@ -53,7 +63,8 @@ impl Cache {
             self.before = Some(*tip);
         }
         self.bytes += cost(&record);
-        self.records.push_back((record, lsn));
+        let StreamState { clock, closed, .. } = *record.stream_state();
+        self.records.push_back(Slot { index: record.index(), record, lsn, clock, closed });
     }
 
     /// A follower's streams are seldom read. Letting their records go at once leaves the budget to
@@ -71,7 +82,9 @@ impl Cache {
     /// Drops every record that begins at or before `index`, whether or not it is on disk yet.
     pub fn drop_through(&mut self, index: Index) {
         self.admissions = AdmissionCache::default();
-        while let Some((record, _)) = self.records.pop_front_if(|(record, _)| record.first_index() <= index) {
+        while let Some(Slot { record, .. }) =
+            self.records.pop_front_if(|slot| slot.record.first_index() <= index)
+        {
             self.forget(&record);
         }
     }
@@ -84,7 +97,7 @@ impl Cache {
     }
 
     pub fn oldest(&self) -> Option<Lsn> {
-        self.records.front().map(|(_, lsn)| *lsn)
+        self.records.front().map(|slot| slot.lsn)
     }
 
     pub fn can_evict(&self, durable: Lsn) -> bool {
@@ -96,7 +109,7 @@ impl Cache {
         let target = self.bytes.saturating_sub(bytes);
         while self.bytes > target
             && self.can_evict(durable)
-            && let Some((record, _)) = self.records.pop_front()
+            && let Some(Slot { record, .. }) = self.records.pop_front()
         {
             self.forget(&record);
         }
@@ -111,53 +124,60 @@ impl Cache {
         Ok(self.in_slots(self.slots_from(seek)?))
     }
 
-    pub fn in_slots(&self, slots: Range<usize>) -> impl Iterator<Item = &Record> + Clone {
-        self.records.range(slots).map(|(record, _)| record)
+    pub fn in_slots(&self, slots: Range<usize>) -> impl ExactSizeIterator<Item = &Record> + Clone {
+        self.records.range(slots).map(|slot| &slot.record)
     }
 
-    /// The slots up to the first whose record `is_last`, which all later ones must be too.
-    pub fn slots_through(&self, slots: Range<usize>, is_last: impl Fn(&Record) -> bool) -> Range<usize> {
-        let last = self.records.partition_point(|(record, _)| !is_last(record));
+    /// The slots up to the first whose record has closed an epoch that `is_last`, which all later ones must be too.
+    pub fn slots_through(&self, slots: Range<usize>, is_last: impl Fn(Epoch) -> bool) -> Range<usize> {
+        let last = self.records.partition_point(|slot| !is_last(slot.closed));
         slots.start..slots.end.min(last.max(slots.start) + 1)
     }
 
     /// The last record of these slots, and before it at least those that have any of the shards.
-    pub fn holding(&self, slots: Range<usize>, shards: &[Shard]) -> impl Iterator<Item = &Record> {
-        let (last, mut known) = (slots.end - 1, (usize::MAX, 0));
-        let may_hold = move |slot: &usize| {
-            let (block, bit) =
-                ((self.dropped + slot) / shard_masks::RECORDS, (self.dropped + slot) % shard_masks::RECORDS);
-            if known.0 != block {
-                known = (block, self.mask(block, shards));
+    pub fn holding(&self, slots: Range<usize>, shards: &[Shard]) -> Vec<&Record> {
+        let (mut found, last) = (Vec::new(), slots.end - 1);
+        let numbers = self.dropped + slots.start..self.dropped + last;
+        for block in numbers.start / shard_masks::RECORDS..numbers.end.div_ceil(shard_masks::RECORDS) {
+            let mut mask = self.mask(block, shards);
+            while mask != 0 {
+                let number = block * shard_masks::RECORDS + mask.trailing_zeros() as usize;
+                if numbers.contains(&number) {
+                    found.push(&self.records[number - self.dropped].record);
+                }
+                mask &= mask - 1;
             }
-            *slot == last || known.1 >> bit & 1 == 1
-        };
-        slots.filter(may_hold).map(|slot| &self.records[slot].0)
+        }
+        found.push(&self.records[last].record);
+        found
     }
 
     fn mask(&self, block: usize, shards: &[Shard]) -> u64 {
-        let start = (block * shard_masks::RECORDS).checked_sub(self.dropped);
-        let slots = start.map(|start| start..start + shard_masks::RECORDS);
-        let Some(slots) = slots.filter(|slots| slots.end <= self.records.len()) else { return u64::MAX };
-        self.masks
-            .borrow_mut()
-            .entry(block)
-            .or_insert_with(|| ShardMasks::of(self.in_slots(slots)))
-            .of_any(shards)
+        let Some(start) = (block * shard_masks::RECORDS).checked_sub(self.dropped) else { return u64::MAX };
+        let records = self.in_slots(start..self.records.len().min(start + shard_masks::RECORDS));
+        let mut blocks = self.masks.borrow_mut();
+        let masks = blocks.entry(block).or_default();
+        masks.cover(records);
+        masks.of_any(shards)
     }
 
     /// Like [`Self::seek`], for where those records are.
     pub fn slots_from(&self, seek: &Seek) -> Result<Range<usize>, Index> {
-        let first = self.records.front().ok_or(Index::MAX)?.0.first_index();
-        let reaches = |(record, _): &(Record, Lsn)| seek.is_reached_by(record.stream_state());
+        let oldest = &self.records.front().ok_or(Index::MAX)?.record;
+        let is_plain = seek.depending_on.iter().next().is_none();
+        let reaches = |slot: &Slot| {
+            slot.index >= seek.from
+                && slot.clock > seek.after
+                && (is_plain || seek.is_reached_by(slot.record.stream_state()))
+        };
         // A reader that keeps up names the very record that it wants.
-        let mut slot = seek.from.saturating_sub(first) as usize;
-        if !self.records.get(slot).is_some_and(|cached| cached.0.index() == seek.from && reaches(cached)) {
+        let mut slot = seek.from.saturating_sub(self.records[0].index) as usize;
+        if !self.records.get(slot).is_some_and(|cached| cached.index == seek.from && reaches(cached)) {
             slot = self.records.partition_point(|cached| !reaches(cached));
         }
         match &self.before {
-            Some(before) if slot == 0 && seek.is_reached_by(before) => Err(first - 1),
-            None if slot == 0 && seek.from < first => Err(self.records[0].0.index()),
+            Some(before) if slot == 0 && seek.is_reached_by(before) => Err(oldest.first_index() - 1),
+            None if slot == 0 && seek.from < oldest.first_index() => Err(oldest.index()),
             _ => Ok(slot..self.records.len()),
         }
     }

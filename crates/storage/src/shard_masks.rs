@@ -9,29 +9,37 @@ pub const RECORDS: usize = u64::BITS as usize;
 const MAX_MASKS: usize = 1 << 12;
 
 /// Shards are hashed to masks, of which there is a power of two. Each has a bit for each record.
-#[derive(Debug)]
-pub struct ShardMasks(Box<[u64]>);
+#[derive(Debug, Default)]
+pub struct ShardMasks {
+    masks: Box<[u64]>,
+    /// How many of the records it has, and their size.
+    records: usize,
+    bytes: usize,
+}
 
 impl ShardMasks {
-    /// It takes at most a 32nd of the memory that the records do.
-    pub fn of<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Self {
-        let bytes: usize = records.clone().map(|record| record.bytes().len()).sum();
-        let mut masks = Self(vec![0; (bytes / 512).next_power_of_two().min(MAX_MASKS)].into());
-        for (bit, record) in records.enumerate() {
+    /// Takes in those that it lacks of the block's records so far. It takes at most a 32nd of the memory that they do.
+    pub fn cover<'a>(&mut self, records: impl ExactSizeIterator<Item = &'a Record> + Clone) {
+        self.bytes += records.clone().skip(self.records).map(|record| record.bytes().len()).sum::<usize>();
+        let (size, count) = ((self.bytes / 512).next_power_of_two().min(MAX_MASKS), records.len());
+        if size > self.masks.len() {
+            (self.masks, self.records) = (vec![0; size].into(), 0);
+        }
+        for (bit, record) in records.enumerate().skip(self.records) {
             for shard in record.shards() {
-                masks.0[masks.place(shard)] |= 1 << bit;
+                self.masks[self.place(shard)] |= 1 << bit;
             }
         }
-        masks
+        self.records = count;
     }
 
     /// Fibonacci hashing, since a lane's shards are evenly spaced.
     fn place(&self, shard: Shard) -> usize {
         (shard.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - MAX_MASKS.ilog2())) as usize
-            & (self.0.len() - 1)
+            & (self.masks.len() - 1)
     }
 
     pub fn of_any(&self, shards: &[Shard]) -> u64 {
-        shards.iter().fold(0, |mask, shard| mask | self.0[self.place(*shard)])
+        shards.iter().fold(0, |mask, shard| mask | self.masks[self.place(*shard)])
     }
 }

@@ -359,9 +359,9 @@ fn plan_for_few_shards(query: &Query, cache: &Cache, slots: Range<usize>) -> Opt
         return None;
     }
     let affordable = slots.start..slots.end.min(slots.start + MAX_CACHED_RECORDS);
-    let slots = cache.slots_through(affordable, |record| query.ends_at(record.stream_state().closed));
+    let slots = cache.slots_through(affordable, |closed| query.ends_at(closed));
     let cost = slots.len() * shards.len().max(1);
-    Some(ReadPlan::Scanned { answer: query.answer_from(cache.holding(slots, shards)), cost })
+    Some(ReadPlan::Scanned { answer: query.answer_from(cache.holding(slots, shards).into_iter()), cost })
 }
 
 fn plan_for_admissions(query: &Query, log: &StreamLog) -> Option<ReadPlan> {
