@@ -12,7 +12,7 @@
 //! |---|---|---|
 //! | Quiet | | Nothing. Every round is both a start and a turn. |
 //! | Busy | Two inputs of background work | That work, for the turn. Epochs and reports, for the start. |
-//! | Batching | Two appends that could have shared a record | Also drafts, for the start. This is group commit. |
+//! | Batching | Two appends that could have shared a record | Also drafts, for the start. This is group commit. Reads' barriers, for the start or the turn. |
 //!
 //! The turn is half way, so that its work is not in front of an append on the disk, a link or this thread. Intervals
 //! begin by the wall clock, so where clocks agree, each step of an atomic append is in time for the next lane's record.
@@ -246,6 +246,11 @@ impl Interval {
     /// Whether heads make records of their drafts in this round.
     pub fn makes_records(&self) -> bool {
         self.round.makes_records
+    }
+
+    /// Whether heads send the barriers of fresh reads in this round. At the start and the turn they share a write with other work.
+    pub fn sends_barriers(&self) -> bool {
+        self.round.makes_records || self.round.is_turn
     }
 
     /// Whether heads keep their messages to other heads for the turn. After it they must hurry, to be in the next record.

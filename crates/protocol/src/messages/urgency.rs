@@ -1,6 +1,6 @@
 //! Which inputs are worth waking a server for.
 
-use sennit_wire::Request;
+use sennit_wire::{Request, Stamp};
 
 use super::{HeadMessage, Input, LaneMessage, Message, ReplicationMessage, ShippingMessage};
 
@@ -11,8 +11,9 @@ pub enum Urgency {
     /// Copies, pulls and reports.
     Background,
     /// What goes into a draft: appends, epochs and the steps of agreement.
+    /// Also a poll's requests, since thousands of those would each cause a round.
     Append,
-    /// Replication and its acks, reads, finished writes, and all that is rare.
+    /// Replication and its acks, other reads, finished writes, and all that is rare.
     Urgent,
 }
 
@@ -20,7 +21,13 @@ impl Input {
     pub fn urgency(&self) -> Urgency {
         match self {
             Input::Peer { message, .. } => message.message.urgency(),
-            Input::Request { request: Request::Append(_) | Request::AdvanceClock { .. }, .. } => {
+            Input::Request {
+                request: Request::Append(_) | Request::AdvanceClock { .. } | Request::End { .. },
+                ..
+            } => Urgency::Append,
+            Input::Request { request: Request::Read(read), .. }
+                if read.until != Stamp::MAX && read.seek.from <= 1 =>
+            {
                 Urgency::Append
             }
             _ => Urgency::Urgent,

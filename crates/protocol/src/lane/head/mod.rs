@@ -468,7 +468,9 @@ impl Head {
             self.builder.finish(ctx);
         }
         self.pipeline.send(ctx, &mut self.builder);
-        self.pipeline.send_barrier(ctx);
+        if ctx.flow.interval.sends_barriers() {
+            self.pipeline.send_barrier(ctx);
+        }
         if ctx.flow.interval.is_start() {
             self.pipeline.send_commit(ctx);
         }
