@@ -24,7 +24,7 @@ pub struct Options {
     /// The size of a log file. It is lowered to an eighth of `retain_bytes`, `max_bytes` or `local_bytes`, since space is freed by the segment,
     /// and to a quarter of the reserve, so that a full disk has room to compact one.
     pub segment_bytes: u64,
-    /// Memory for the newest committed records of all streams together.
+    /// Memory for the newest committed records of all streams together. Their admissions take up to an eighth more.
     pub cache_bytes: u64,
     /// The disk counts as full once less than this is free. The default is lowered to a
     /// twentieth of a small disk or quota.
