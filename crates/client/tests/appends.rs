@@ -344,6 +344,29 @@ fn a_crowded_lane_is_sent_less_until_it_stops_saying_so() {
     assert!((0..200).map(|_| round_trip(false)).max() > Some(full * 3 / 4));
 }
 
+/// BUG-2721. The head says that each atomic append was crowded, and takes three round trips to answer it.
+#[test]
+fn atomic_appends_keep_pace_with_batches_on_a_crowded_lane() {
+    let (mut script, mut unanswered) = (Script::new(eager()), vec![Vec::new(); 2]);
+    let mut round_trip = |entries: usize| {
+        (0..entries).for_each(|_| drop(script.submit(0)));
+        for _ in 0..5 {
+            script.client.submit_atomic(script.now, &script.session, &[Shard(0), Shard(2)], b"data").unwrap();
+        }
+        let (atomics, batches): (Vec<_>, Vec<_>) =
+            script.sent(1).into_iter().partition(|it| it.id.sequence == Sequence::Atomics);
+        let count = atomics.len();
+        atomics.iter().for_each(|it| script.hear(Response::Crowded { lane: it.lane, id: it.id }));
+        unanswered.push(atomics);
+        for append in batches.iter().chain(&unanswered.remove(0)) {
+            script.answer(append, Receipt::Stamped(stamp(10)));
+        }
+        count
+    };
+    assert_eq!((0..100).map(|_| round_trip(2000)).sum::<usize>(), 500);
+    assert!((0..100).map(|_| round_trip(0)).sum::<usize>() < 100, "alone, they heed the head");
+}
+
 #[test]
 fn serials_stay_inside_the_window() {
     let mut script = Script::new(Tuning { lane_bytes: 32 << 20, ..eager() });

@@ -28,6 +28,9 @@ use crate::machine::view::{SHORT_WAIT, View};
 /// The most appends in flight, however small they are.
 const MAX_IN_FLIGHT: usize = 1024;
 
+/// Under load, an atomic append is in flight about this many times as long as a batch. See journal/490.
+const ATOMIC_ROUND_TRIPS: usize = 4;
+
 /// Slow answers put a resend off by no more than this. The congestion that slowed them may be long over.
 const MAX_LATENCY_WAIT: Duration = Duration::from_secs(2);
 
@@ -82,6 +85,8 @@ pub struct InFlight {
     in_flight: usize,
     in_flight_bytes: usize,
     congestion_window: CongestionWindow,
+    /// So much of the cost in flight does not count against the congestion window.
+    exempt_cost: usize,
     pub waiting: VecDeque<Batch>,
     /// The serial of a named writer's failed batch. It is never confirmed, or the lane would take later batches past
     /// the gap.
@@ -106,6 +111,7 @@ impl InFlight {
             in_flight: 0,
             in_flight_bytes: 0,
             congestion_window: CongestionWindow::default(),
+            exempt_cost: 0,
             waiting: VecDeque::new(),
             stuck_at: None,
             resend_at: Time::NEVER,
@@ -141,7 +147,13 @@ impl InFlight {
     }
 
     fn cost_in_flight(&self) -> usize {
-        self.sequence.cost(self.in_flight, self.in_flight_bytes)
+        self.sequence.cost(self.in_flight, self.in_flight_bytes).saturating_sub(self.exempt_cost)
+    }
+
+    /// Lets atomic appends take as much of a crowded lane's work as the writer's batches get. Two independent windows
+    /// would share it in inverse proportion to their round trips, and atomic appends would queue here for seconds.
+    pub fn keep_pace_with(&mut self, batches: &Self) {
+        self.exempt_cost = ATOMIC_ROUND_TRIPS * batches.in_flight_bytes;
     }
 
     /// Sends again what is due, and then sends what is waiting.

@@ -206,6 +206,7 @@ impl LaneWriter {
             self.batches.transmit(now, head, view);
             close_at = Time::NEVER;
         }
+        self.atomics.keep_pace_with(&self.batches);
         let atomics_at = match head.and_then(|head| self.atomics_at(head, view)).filter(|at| *at > now) {
             Some(at) => at,
             None => {
