@@ -6,6 +6,8 @@
 //! A batch that is late waits for a whole interval, and timers, threads and networks are all late by varying amounts.
 //! So the planned time tracks a low quantile of the times that would just have done: it moves quickly toward an earlier
 //! one, and slowly toward a later. See journal/162.
+//!
+//! A client that seldom sends to the node has nothing to gather, and too few receipts to learn from. It sends at once.
 
 use std::time::Duration;
 
@@ -13,6 +15,9 @@ use sennit_wire::{BatchTiming, Time};
 
 /// A node's timing is trusted for this many intervals after it last told of it.
 const TRUSTED_INTERVALS: u32 = 4;
+
+/// A client begins to aim after this many receipts, if that trust has not lapsed between them. See journal/491.
+const STEADY_RECEIPTS: u32 = 16;
 
 /// The latest batches aim to be early by this fraction of an interval. A client begins with twice as much.
 const MARGIN_FRACTION: u32 = 8;
@@ -27,6 +32,8 @@ pub struct Cadence {
     anchor: Time,
     period: Duration,
     trusted_until: Time,
+    /// How many receipts have come since the trust last lapsed.
+    receipts: u32,
     /// The last two times that were chosen. All lane writers to the node share them.
     last: Time,
     next: Time,
@@ -43,7 +50,8 @@ impl Cadence {
         // Had it been sent at this time, it would have come just as a group commit began.
         let last_chance = sent + (waited + length);
         self.trusted_until = now + TRUSTED_INTERVALS * length;
-        if !is_known {
+        self.receipts = if is_known { self.receipts.saturating_add(1) } else { 1 };
+        if self.receipts <= STEADY_RECEIPTS {
             (self.anchor, self.period, self.began) = (before(last_chance, 2 * margin), length, now);
             return;
         }
@@ -70,7 +78,7 @@ impl Cadence {
     /// When to send what has been waiting since `since`, if the node is batching.
     pub fn send_at(&mut self, since: Time) -> Option<Time> {
         if since > self.next {
-            if since >= self.trusted_until {
+            if since >= self.trusted_until || self.receipts < STEADY_RECEIPTS {
                 return None;
             }
             // The anchor wanders a little, and that must not give one interval two turns.
@@ -108,6 +116,21 @@ mod tests {
         }
         waits.sort_unstable();
         waits[waits.len() * 99 / 100]
+    }
+
+    #[test]
+    fn only_a_client_that_sends_steadily_waits_for_the_group_commit() {
+        let waits = |gaps_ms: &[u64]| {
+            let (mut cadence, mut now, mut waits) = (Cadence::default(), Time(0), 0);
+            for gap_ms in gaps_ms.iter().cycle().take(100) {
+                now = now + Duration::from_millis(*gap_ms);
+                waits += u32::from(cadence.send_at(now).is_some());
+                cadence.record(now, now, BatchTiming { waited_us: 3000, length_us: LENGTH_US as u16 });
+            }
+            waits
+        };
+        assert_eq!(waits(&[8]), 100 - STEADY_RECEIPTS);
+        assert_eq!(waits(&[8, 8, 40]), 0);
     }
 
     #[test]
