@@ -231,6 +231,7 @@ impl Head {
         let bytes = match &append.body {
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
                 let run = append.body.run();
+                prefetch(batch);
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
                     layout.check_entry(shard, data)?;
@@ -306,6 +307,16 @@ impl Head {
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;
     }
+}
+
+/// Reads a byte of each cache line. A batch is cold by the group commit, and each entry's place depends on the last
+/// one's length. So a walk would wait for one cache miss after another, where these overlap. See journal/492.
+fn prefetch(batch: &[u8]) {
+    const CACHE_LINE_BYTES: usize = 64;
+    const MAX_LINES: usize = (256 << 10) / CACHE_LINE_BYTES;
+    std::hint::black_box(
+        batch.iter().step_by(CACHE_LINE_BYTES).take(MAX_LINES).fold(0, |all, byte| all ^ byte),
+    );
 }
 
 /// An append that breaks no rule.
