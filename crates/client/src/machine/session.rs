@@ -12,16 +12,14 @@ use super::Pace;
 #[derive(Clone, Debug)]
 pub struct SessionState(Arc<Shared>);
 
-/// One of thousands of sessions is cold when it appends. What a submission needs comes first, beside the reference count.
 #[derive(Debug)]
-#[repr(C)]
 struct Shared {
+    seen: Mutex<Seen>,
     /// Whether `seen` has any hearsay. Every append asks, and most need not take the lock.
     has_hearsay: AtomicBool,
     own_pace: Pace,
     /// Stands in for that, if the caller has a session for each request.
     callers_pace: Option<Arc<Pace>>,
-    seen: Mutex<Seen>,
 }
 
 #[derive(Debug)]

@@ -51,9 +51,8 @@ pub struct LaneWriter {
     open: Option<OpenBatch>,
     pub batches: InFlight,
     pub atomics: InFlight,
-    /// The sizes of the last batch, which are the best guess at the next.
+    /// The size of the last batch, which is the best guess at the next.
     last_bytes: usize,
-    last_sessions: usize,
     /// It is on the list for the next advance.
     pub is_dirty: bool,
 }
@@ -66,7 +65,6 @@ impl LaneWriter {
             batches: InFlight::new(writer, lane, Sequence::Batches),
             atomics: InFlight::new(writer, lane, Sequence::Atomics),
             last_bytes: 0,
-            last_sessions: 0,
             is_dirty: false,
         }
     }
@@ -150,7 +148,7 @@ impl LaneWriter {
             number: 0,
             numbering: None,
             opened: now,
-            sessions: Vec::with_capacity(self.last_sessions + self.last_sessions / 2),
+            sessions: Vec::new(),
             completion: Arc::default(),
             notes: Vec::new(),
             is_synchronous: true,
@@ -159,7 +157,7 @@ impl LaneWriter {
 
     pub fn close_batch(&mut self, tuning: &Tuning) {
         let Some(open) = self.open.take() else { return };
-        (self.last_bytes, self.last_sessions) = (open.encoded.len(), open.sessions.len());
+        self.last_bytes = open.encoded.len();
         self.batches.waiting.push_back(Batch {
             body: Body::Batch(open.encoded.into()),
             guarded_from: Vec::new(),
