@@ -132,6 +132,10 @@ Older entries use earlier words:
 | 353 | [A busy engine has its own thread](353-a-busy-engine-has-its-own-thread.md) | In use |
 | 360 | [When replication overruns the turn](360-when-replication-overruns-the-turn.md) | In use |
 | 450 | [Callers that wait for each answer](450-callers-that-wait-for-each-answer.md) | In use |
+| 490 | [Atomic appends keep pace with batches](490-atomic-appends-keep-pace-with-batches.md) | In use |
+| 491 | [Where an append's time goes](491-where-an-appends-time-goes.md) | In use |
+| 492 | [A head prefetches a batch](492-a-head-prefetches-a-batch.md) | In use |
+| 493 | [The cost of the SDK and the generator](493-the-cost-of-the-sdk-and-the-generator.md) | A measurement |
 | 451 | [What new schedules showed of catch-ups](451-what-new-schedules-showed-of-catch-ups.md) | In use |
 | 480 | [Credit ahead of the load](480-credit-ahead-of-the-load.md) | In use |
 | 361 | [Where the protocol's time goes](361-where-the-protocols-time-goes.md) | In use |
