@@ -288,6 +288,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2710](bug-2710-a-batch-overtook-one-at-another-broker.md) | high | fixed | A Kafka producer's batch overtook one that was on its way to another broker |
 | [2720](bug-2720-a-refused-number-was-called-committed.md) | medium | fixed | A number that a deletion refused was called committed |
 | [2721](bug-2721-atomic-appends-starve-on-a-crowded-lane.md) | medium | fixed | Atomic appends starved on a crowded lane |
+| [2722](bug-2722-a-draining-disk-was-ejected.md) | low | fixed | A disk that was draining its queue was set aside |
 | [2730](bug-2730-a-slow-founding-was-taken-for-none.md) | low | fixed | A slow founding was taken for none |
 | [2740](bug-2740-retention-fell-behind-an-overloaded-node.md) | medium | fixed | Retention fell behind an overloaded node |
 | [2741](bug-2741-a-busy-nodes-memory-grew-for-minutes.md) | medium | fixed | A busy node's memory grew for minutes |

@@ -101,16 +101,18 @@ impl<'a> Outliers<'a> {
         };
         let (mut slow, quick): (Vec<_>, Vec<_>) = self.nodes.keys().copied().partition(is_slow);
         let proven = quick.iter().map(|node| self.nodes[node].work).fold(LIGHT_WORK, Work::highest);
+        let latest = quick.iter().map(|node| self.nodes[node].latest_work).fold(LIGHT_WORK, Work::highest);
 
         let waits_for_cpu = |it: &Vitals| it.sync.is_some_and(|sync| sync.floor_us <= 2 * it.lag_us);
         let is_overloaded = |node| {
             let vitals = self.nodes[&node];
             // As an overload ends, the busiest disk is the last to get through its queue.
             let is_busiest = vitals.work.written.max(vitals.latest_work.written) > proven.written;
+            let is_draining = vitals.latest_work.written as f64 > OVERLOAD_FACTOR * latest.written as f64;
             (waits_for_cpu(vitals) && (self.view.is_starved() || vitals.work.exceeds(1.0, LIGHT_WORK)))
                 || vitals.work.exceeds(OVERLOAD_FACTOR, proven)
                 || is_overloaded_without(self.view, node)
-                || (is_busiest && crowded_lanes(self.view).any(|it| it.has_node(node)))
+                || (is_busiest && (is_draining || crowded_lanes(self.view).any(|it| it.has_node(node))))
         };
         slow.retain(|node| {
             !self.view.is_writing_state(*node) && (hung_for(*node).is_some() || !is_overloaded(*node))
