@@ -19,6 +19,11 @@ const FULL_SEGMENT_ITEMS: u64 = 1 << 17;
 /// An idle segment has a few blocks of commit marks and notes besides its checkpoint.
 const BARE_SEGMENT_BYTES: u64 = 8 * BLOCK_BYTES;
 
+/// A log is fast if its last segment and the open one together have taken no longer than one would at this rate.
+const FAST_BYTES_PER_S: u64 = 8 << 20;
+
+const ROOMY_SEGMENTS: u64 = 32;
+
 #[derive(Debug)]
 pub struct Checkpoints {
     salts: Rng,
@@ -39,6 +44,8 @@ pub struct Checkpoints {
     pub occupied_ms: Option<u64>,
     /// When the open segment was begun.
     opened_ms: u64,
+    /// The same for the segment before it.
+    previous_opened_ms: u64,
     /// Whether the one before it was [bulky](Store::is_bulky).
     follows_bulk: bool,
     /// The version in its label.
@@ -59,6 +66,7 @@ impl Checkpoints {
             is_occupied: false,
             occupied_ms: None,
             opened_ms: 0,
+            previous_opened_ms: 0,
             follows_bulk: false,
             version: 0,
             strays,
@@ -99,6 +107,15 @@ impl Store {
         if synced > durable && !self.state_files.is_unfinished(*synced) {
             (*fallback, *durable) = (*durable, *synced);
         }
+    }
+
+    /// Whether the log grows so fast, on a disk with so much room, that a few more files are worth the CPU that they save.
+    pub(super) fn is_fast_with_room(&self) -> bool {
+        let segment_bytes = self.options.full_segment_bytes();
+        let elapsed_s = self.wall_ms.abs_diff(self.checkpoints.previous_opened_ms) / 1000 + 1;
+        self.space_tracker.rolled_when_full
+            && segment_bytes / elapsed_s >= FAST_BYTES_PER_S
+            && self.spare_bytes() >= self.used_bytes().min(ROOMY_SEGMENTS * segment_bytes)
     }
 
     /// The size of the open segment, with its files of states.
@@ -151,6 +168,7 @@ impl Store {
 
     /// The same for states that are in pieces. Only the job that writes them puts them together.
     pub fn checkpoint_ropes(&mut self, states: Vec<(Lane, Rope)>) {
+        self.checkpoints.previous_opened_ms = self.checkpoints.opened_ms;
         (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
         // One that its checkpoint alone has filled does not count, or an idle store would roll for ever.
         self.space_tracker.rolled_when_full = self.is_long();

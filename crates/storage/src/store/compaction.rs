@@ -28,6 +28,9 @@ use crate::span::{ReadFault, Span};
 /// A trim leaves up to this many segments in part, so a store that far over `retain_bytes` is as it should be.
 const SLACK_SEGMENTS: u64 = 3;
 
+/// A fast log also fills several while a trim is on its way. This is still under twice `retain_bytes`.
+const FAST_SLACK_SEGMENTS: u64 = 7;
+
 /// Trims come ten times a second, and about once a second under overload. After this long, they have stopped.
 const STOPPED_TRIM_MS: u64 = 2000;
 
@@ -130,8 +133,8 @@ impl Store {
     }
 
     fn is_over_retained_bytes(&self) -> bool {
-        let excess_bytes =
-            self.used_bytes().saturating_sub(SLACK_SEGMENTS * self.options.full_segment_bytes());
+        let slack = if self.is_fast_with_room() { FAST_SLACK_SEGMENTS } else { SLACK_SEGMENTS };
+        let excess_bytes = self.used_bytes().saturating_sub(slack * self.options.full_segment_bytes());
         self.options.retain_bytes.is_some_and(|bytes| excess_bytes > bytes)
     }
 

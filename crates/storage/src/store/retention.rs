@@ -27,6 +27,9 @@ const MAX_PIECES: usize = 4096;
 /// Bounds how long freed space goes unnoticed, since it is measured only between jobs.
 const MAX_DELETED_SEGMENTS: usize = 8;
 
+/// How many unused segments may wait to be recycled.
+const MAX_WAITING_SEGMENTS: usize = 3;
+
 #[derive(Debug, Default)]
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
@@ -38,6 +41,8 @@ pub struct Retention {
     /// Segments that are out of the catalog, and still on disk, with their sizes.
     deletable: Vec<(SegmentId, u64)>,
     pub deleting: bool,
+    /// The segment that was being written when a file was last recycled. The next one takes that file.
+    recycled_during: u64,
     trims_files: Vec<u64>,
     /// The last of them that this process wrote with every trim whole. The next may have only what has changed since.
     whole_trims: Option<WholeTrims>,
@@ -292,14 +297,31 @@ impl Store {
             .collect()
     }
 
+    /// A file never shrinks, so one that a burst has stretched would stay large for ever.
+    fn is_reusable(&self, id: SegmentId, log_bytes: u64) -> bool {
+        !id.is_pack && log_bytes <= self.options.full_segment_bytes() / 4 * 5
+    }
+
+    /// Trims free a fast log's segments several at a time, and the disk keeps only one for reuse. So a few wait their turn.
+    fn choose_unused(&self) -> Vec<u64> {
+        let is_replaced = |number| self.retention.replaced.iter().any(|(_, other)| *other == number);
+        let unused =
+            self.deletable_segments().filter(|it| it.live_bytes == Some(0) && !is_replaced(it.id.number));
+        let mut unused = Vec::from_iter(unused);
+        if self.is_fast_with_room() {
+            let reusable = Vec::from_iter(unused.extract_if(.., |it| self.is_reusable(it.id, it.log_bytes)));
+            let needs_spare = self.retention.recycled_during != self.checkpoints.synced;
+            let count = reusable.len().saturating_sub(MAX_WAITING_SEGMENTS).max(usize::from(needs_spare));
+            unused.splice(..0, reusable.into_iter().take(count));
+        }
+        unused.iter().map(|it| it.id.number).take(MAX_DELETED_SEGMENTS).collect()
+    }
+
     pub(super) fn plan_deletion(&mut self) -> Option<BackgroundJob> {
         self.retention.replaced.retain(|(lsn, _)| *lsn > self.writer.durable);
         self.catalog.count_live_bytes(self.wall_ms);
         if self.retention.deletable.is_empty() {
-            let is_replaced = |number| self.retention.replaced.iter().any(|(_, other)| *other == number);
-            let unused =
-                self.deletable_segments().filter(|it| it.live_bytes == Some(0) && !is_replaced(it.id.number));
-            for number in Vec::from_iter(unused.map(|it| it.id.number).take(MAX_DELETED_SEGMENTS)) {
+            for number in self.choose_unused() {
                 assert!(self.catalog.pieces_in(number).next().is_none(), "only an unused segment is deleted");
                 let segment = self.catalog.remove(number);
                 self.retention.deletable.push((segment.id, segment.log_bytes));
@@ -312,16 +334,18 @@ impl Store {
         let trims = self.catalog.streams.iter().filter(|(_, log)| log.trim.index() > 0);
         // A log that is rolled for its age is not busy, and should give its space back.
         let is_busy = self.space_tracker.rolled_when_full && self.space() == Space::Plenty;
-        // A file never shrinks, so one that a burst has stretched would stay large for ever.
-        let max_bytes = self.options.full_segment_bytes() / 4 * 5;
-        let reusable = self.retention.deletable.iter().find(|(id, bytes)| !id.is_pack && *bytes <= max_bytes);
+        let reusable = self.retention.deletable.iter().find(|(id, bytes)| self.is_reusable(*id, *bytes));
+        let recycled = reusable.filter(|_| is_busy).map(|(id, _)| *id);
+        if recycled.is_some() {
+            self.retention.recycled_during = self.checkpoints.synced;
+        }
         if std::mem::take(&mut self.retention.was_lowered) {
             self.retention.whole_trims = None;
         }
         Some(BackgroundJob::Delete(Deletion {
             ids: self.retention.deletable.iter().map(|(id, _)| *id).collect(),
             whole_trims: self.retention.whole_trims.clone(),
-            recycled: reusable.filter(|_| is_busy).map(|(id, _)| *id),
+            recycled,
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
             new_trims_file: self.retention.next_trims_file(),
             old_trims_files: self.retention.trims_files.clone(),

@@ -379,3 +379,19 @@ fn retention_keeps_up_with_a_log_that_grows_by_a_segment_for_each_background_job
         assert!(segments <= 16, "round {round} has {segments} segments, over twice the 8 that are retained");
     }
 }
+
+#[test]
+fn a_fast_log_reuses_the_files_that_one_trim_frees_and_gives_them_up_when_it_slows() {
+    let mut rig = Rig::new(Options { segment_bytes: 8 << 20, ..small() });
+    let add_segment = |rig: &mut Rig, index| {
+        rig.store.add(build(header(REMOTE, index), &[0], 8 << 20));
+        rig.settle();
+        rig.files(".log").len()
+    };
+    assert_eq!((1..=5).map(|index| add_segment(&mut rig, index)).max(), Some(6));
+    rig.trim(REMOTE, 3);
+    assert_eq!(rig.files(".log").len(), 5, "one of the three is recycled");
+    assert_eq!(add_segment(&mut rig, 6), 5, "a new segment took it, and the next is recycled");
+    rig.pass(1000);
+    assert_eq!(rig.files(".log").len(), 4);
+}
