@@ -15,7 +15,7 @@ An idle region of 51 streams spent $9.52 of its $10 a month. So we asked whether
 | One GET for each oldest object every minute | $0.89 | Over the idle budget |
 | The same every two minutes | $0.52, measured | $10.04 in all |
 | Look for knocks less often, which cost $3.57 | | That would weaken the check that keeps a copy of the region out of its bucket. |
-| **One GET for each oldest object every 200 s** | $0.27, measured | Chosen: $9.79 in all |
+| **One GET for each oldest object every 200 s** | $0.26, measured | Chosen: $9.78 in all |
 
 A read of the oldest object takes a request for each level of the archive's tree, and three more. So the head remembers the object's name, and between reads it asks only whether that is there.
 While retention keeps taking the oldest object, it does not ask. **The old times are not back.** They cost at least $11.60 a month. Nothing is evicted on these checks' word ([422](422-one-request-finds-a-rollback.md)).
