@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sennit_wire::{
     Decoder, Encoder, Generation, Index, Lane, Malformed, OpenReservation, Record, Schema, Shard, Shards,
     Stamp, Wire,
@@ -27,6 +27,8 @@ const MAX_UNREAD_BYTES: usize = 8 << 20;
 
 /// About what a change weighs without a payload.
 const CHANGE_BYTES: usize = 64;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The part of a lane's state that a new head must carry through.
 #[derive(Clone, Debug, Default, Wire)]
@@ -123,6 +125,8 @@ impl OpenAgreements {
 }
 
 fn atomic_entries(record: &Record) -> FxHashMap<Stamp, AtomicEntry> {
+    // Each entry's place follows from the one before, so the walk would wait for one cache miss after another.
+    std::hint::black_box(record.bytes().iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all | byte));
     let entries = record.chunks().flat_map(|chunk| chunk.entries().map_while(Result::ok));
     let atomic = entries.filter_map(|it| {
         let (stamp, shards) = (it.stamp, it.atomic?.shards);
@@ -169,9 +173,28 @@ impl AgreementLog {
         (0..self.unread.len()).try_for_each(|_| self.read_oldest())
     }
 
-    pub fn into_open(mut self) -> OpenAgreements {
-        self.read_all().expect("a head writes only valid changes");
-        self.read
+    pub fn into_open(self) -> OpenAgreements {
+        self.read_unfinished().expect("a head writes only valid changes")
+    }
+
+    /// Finding a decision's entry takes a walk through its record, so those that have since finished are passed over.
+    fn read_unfinished(mut self) -> Result<OpenAgreements, Malformed> {
+        let mut finished = FxHashSet::default();
+        for change in self.unread.iter().flat_map(|(_, batch)| batch.changes()) {
+            if let AgreementChange::Finish(attempt) = change? {
+                finished.insert(attempt);
+            }
+        }
+        for (record, batch) in &self.unread {
+            let mut entries = None;
+            for change in batch.changes() {
+                match change? {
+                    AgreementChange::DecideInPlace { attempt, .. } if finished.contains(&attempt) => {}
+                    change => self.read.apply(change.with_entry(record, &mut entries)?),
+                }
+            }
+        }
+        Ok(self.read)
     }
 }
 
