@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use sennit_protocol::{Input, QueueSize};
 use sennit_storage::{BucketJob, Disk, Job, JobQueue, Scratch};
 
@@ -28,12 +28,13 @@ pub struct Disks {
 #[derive(Default)]
 pub struct Jobs {
     waiting: Mutex<JobList>,
-    arrived: Condvar,
 }
 
 #[derive(Default)]
 struct JobList {
     jobs: VecDeque<Job>,
+    /// The last to fall idle is woken first, since its buffer is still in the processor's cache.
+    idle: Vec<thread::Thread>,
     closed: bool,
 }
 
@@ -60,16 +61,21 @@ impl Disks {
             JobQueue::Background => &self.background,
             JobQueue::Read => &self.reads,
         };
-        jobs.waiting.lock().jobs.push_back(job);
-        jobs.arrived.notify_one();
+        let mut waiting = jobs.waiting.lock();
+        waiting.jobs.push_back(job);
+        if let Some(thread) = waiting.idle.pop() {
+            drop(waiting);
+            thread.unpark();
+        }
     }
 }
 
 impl Drop for Disks {
     fn drop(&mut self) {
         for jobs in [&self.log, &self.background, &self.reads] {
-            jobs.waiting.lock().closed = true;
-            jobs.arrived.notify_all();
+            let mut waiting = jobs.waiting.lock();
+            waiting.closed = true;
+            waiting.idle.iter().for_each(thread::Thread::unpark);
         }
     }
 }
@@ -83,9 +89,21 @@ impl Jobs {
     }
 
     fn next(&self) -> Option<Job> {
-        let mut waiting = self.waiting.lock();
-        self.arrived.wait_while(&mut waiting, |waiting| waiting.jobs.is_empty() && !waiting.closed);
-        if waiting.closed { None } else { waiting.jobs.pop_front() }
+        let own = thread::current();
+        loop {
+            let mut waiting = self.waiting.lock();
+            // A thread can wake without being chosen.
+            waiting.idle.retain(|idle| idle.id() != own.id());
+            if waiting.closed {
+                return None;
+            }
+            if let Some(job) = waiting.jobs.pop_front() {
+                return Some(job);
+            }
+            waiting.idle.push(own.clone());
+            drop(waiting);
+            thread::park();
+        }
     }
 }
 
