@@ -23,7 +23,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sennit_wire::{
     ChunkOutline, Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, put_varint, take_number,
-    take_u32, take_varint,
+    take_u32, take_varint, varint_width,
 };
 
 use super::item::HEADER_BYTES;
@@ -164,6 +164,29 @@ pub struct Posting {
     pub sum: u32,
 }
 
+impl Posting {
+    /// A busy node writes millions a second, and their numbers vary in length. So a usual one is written without a branch.
+    fn put_after(&self, previous: &Self, out: &mut Vec<u8>) {
+        let numbers = [(self.row - previous.row).into(), self.offset - previous.offset, self.length.into()];
+        if numbers.iter().any(|number| number >> 28 != 0) {
+            numbers.into_iter().for_each(|number| put_varint(out, number));
+            return out.extend_from_slice(&self.sum.to_le_bytes());
+        }
+        let mut end = out.len();
+        out.extend_from_slice(&[0; 16]);
+        for number in numbers {
+            let width = varint_width(number);
+            let groups =
+                number & 0x7f | number << 1 & 0x7f00 | number << 2 & 0x7f_0000 | number << 3 & 0x7f00_0000;
+            let continuations = 0x0080_8080 >> (32 - 8 * width);
+            out[end..end + 4].copy_from_slice(&(groups as u32 | continuations).to_le_bytes());
+            end += width;
+        }
+        out[end..end + 4].copy_from_slice(&self.sum.to_le_bytes());
+        out.truncate(end + 4);
+    }
+}
+
 #[derive(Debug, Wire)]
 pub struct IndexDirectory {
     version: u32,
@@ -278,11 +301,9 @@ fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
         end = row.location.end();
         for (offset, chunk) in row.chunks() {
             let (newest, previous, encoded) = by_shard.entry(chunk.shard).or_default();
-            put_varint(encoded, (number - previous.row).into());
-            put_varint(encoded, offset - previous.offset);
-            put_varint(encoded, chunk.length.into());
-            encoded.extend_from_slice(&chunk.sum.to_le_bytes());
-            *previous = Posting { row: number, offset, length: chunk.length, sum: chunk.sum };
+            let posting = Posting { row: number, offset, length: chunk.length, sum: chunk.sum };
+            posting.put_after(previous, encoded);
+            *previous = posting;
             *newest = chunk.newest.max(*newest);
         }
     }
@@ -332,4 +353,22 @@ pub fn decode_postings(
 
 fn within(end: u64, log_bytes: u64) -> Result<u64, Malformed> {
     if end <= log_bytes { Ok(end) } else { Err(Malformed("an index points beyond its segment")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_posting_is_three_varints_and_a_checksum() {
+        let edges = || (0..32).flat_map(|bit| [(1 << bit) - 1, 1_u32 << bit]);
+        for (row, length) in edges().flat_map(|row| edges().map(move |length| (row, length))) {
+            let (offset, mut written, mut expected) = (row ^ length, vec![9], vec![9]);
+            Posting { row, offset: offset.into(), length, sum: 0x0403_0201 }
+                .put_after(&Posting::default(), &mut written);
+            [row, offset, length].into_iter().for_each(|number| put_varint(&mut expected, number.into()));
+            expected.extend([1, 2, 3, 4]);
+            assert_eq!(written, expected);
+        }
+    }
 }
