@@ -35,7 +35,7 @@ triples p99 or worse, and costs a quarter more CPU, for a later replay that is a
 | A segment or pack is compacted | When |
 |---|---|
 | if that frees a fifth of it | 20 s after it was sealed, or at once if the store is three segments over `retain_bytes` |
-| if a trim has cut into it, only if that frees three quarters | the same |
+| if a trim has cut into it, only if that frees three quarters | the same, and [since 500](500-what-a-byte-meets.md) only once trims have stopped |
 | if that frees a sixteenth | while the store is short of space, and then unpaced |
 
 A pack takes about 1.04 times a payload that does not compress, so a fifth is what keeps the rest within 1.3. Padding is known from the index.
