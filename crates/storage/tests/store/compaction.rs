@@ -96,10 +96,19 @@ fn large_records_are_written_again_only_if_they_compress() {
 
 #[test]
 fn what_a_moving_trim_is_about_to_take_is_not_written_again() {
+    trim_a_moving_log(10);
+}
+
+#[test]
+fn nor_is_it_if_the_segment_is_old() {
+    trim_a_moving_log(500);
+}
+
+fn trim_a_moving_log(step_ms: u64) {
     let mut rig =
         Rig::new(Options { segment_bytes: 1 << 20, retain_bytes: Some(8 << 20), ..Options::default() });
     for index in 1..=300 {
-        rig.add_each(&[noise(index, 0..200, 200)], 10);
+        rig.add_each(&[noise(index, 0..200, 200)], step_ms);
         if index > 100 {
             rig.trim(REMOTE, index - 100);
         }
