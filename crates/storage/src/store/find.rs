@@ -360,8 +360,10 @@ fn plan_for_few_shards(query: &Query, cache: &Cache, slots: Range<usize>) -> Opt
     }
     let affordable = slots.start..slots.end.min(slots.start + MAX_CACHED_RECORDS);
     let slots = cache.slots_through(affordable, |closed| query.ends_at(closed));
-    let cost = slots.len() * shards.len().max(1);
-    Some(ReadPlan::Scanned { answer: query.answer_from(cache.holding(slots, shards).into_iter()), cost })
+    // A read that has waited passes over more records. If each cost it a lookup, it would grow dearer while it waited.
+    let (blocks, records) = (slots.len().div_ceil(shard_masks::RECORDS), cache.holding(slots, shards));
+    let cost = (blocks + records.len()) * shards.len().max(1);
+    Some(ReadPlan::Scanned { answer: query.answer_from(records.into_iter()), cost })
 }
 
 fn plan_for_admissions(query: &Query, log: &StreamLog) -> Option<ReadPlan> {
@@ -394,10 +396,11 @@ fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>)
 
 /// At most how many lookups it takes to find a query's chunks in a record. A bundle that it begins in is first rebuilt.
 fn scan_cost(query: &Query, record: &Record) -> usize {
-    let chunks = record.bytes().len() / MIN_CHUNK_BYTES;
     match &query.want {
-        Want::Chunks(_) if record.first_index() < query.seek.from => 1 + chunks,
-        Want::Chunks(Selection::Only(shards)) => shards.len().min(chunks).max(1),
+        Want::Chunks(_) if record.first_index() < query.seek.from => {
+            1 + record.bytes().len() / MIN_CHUNK_BYTES
+        }
+        Want::Chunks(Selection::Only(shards)) => shards.len().min(record.outline().len()).max(1),
         _ => 1,
     }
 }

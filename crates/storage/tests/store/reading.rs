@@ -89,6 +89,17 @@ fn admissions_alone_add_nothing_to_a_read_of_all_shards() {
 }
 
 #[test]
+fn a_narrow_read_is_not_charged_for_the_records_that_it_passes_over() {
+    let mut rig = Rig::new(Options { cache_bytes: 4 << 20, ..small() });
+    for index in 1..=500 {
+        rig.store.add(build(header(REMOTE, index), &[if index == 250 { 2 } else { 0 }], 500));
+    }
+    let page = rig.page(REMOTE, from(1), only(2), 1 << 20);
+    assert_eq!((page.fragments.len(), page.through.position.index), (1, 500));
+    assert!((1..20).contains(&rig.store.scan_cost()), "it cost {}", rig.store.scan_cost());
+}
+
+#[test]
 fn a_seek_that_may_fall_in_a_gap_is_refused() {
     let mut rig = Rig::new(small());
     rig.fill(REMOTE, 1..=5);
