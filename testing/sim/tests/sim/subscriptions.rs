@@ -235,6 +235,56 @@ fn reads_from_bookmarks_take_one_page_of_each_stream_and_share_their_question_to
     scene.finish();
 }
 
+/// BUG-2761: each cursor gave up joining, since its own read had kept it waiting.
+#[test]
+fn tails_join_though_their_own_reads_are_slow() {
+    let mut scene = Scene::new();
+    scene.world.delay_messages(Duration::from_millis(600), |it| {
+        matches!(it.response(), Some(Response::Read { .. }))
+    });
+    let session = scene.world.new_session(EAST);
+    let shards = Vec::from_iter(0..SHARDS);
+    scene.world.read(session, &shards, Start::End, Until::Forever);
+    let append_to_one_shard = |scene: &mut Scene, steps| {
+        for _ in 0..steps {
+            scene.world.append(scene.writers[0], &[0]);
+            scene.world.run_for(Duration::from_millis(10));
+        }
+    };
+    append_to_one_shard(&mut scene, 400);
+    let reads = scene.count_reads();
+    append_to_one_shard(&mut scene, 200);
+    assert_eq!(reads.count(), 0);
+    scene.world.clear_filter();
+    scene.finish();
+}
+
+/// BUG-2761: the window ran out, and every member that had an entry meanwhile was dropped.
+#[test]
+fn many_tails_stay_subscribed_while_their_clients_requests_are_late() {
+    let mut scene = Scene::new();
+    for number in 0..300 {
+        scene.world.read(scene.session, &[1 + number % (SHARDS - 1)], Start::End, Until::Forever);
+    }
+    let append_quickly = |scene: &mut Scene| {
+        for _ in 0..300 {
+            scene.world.append_sized(scene.writers[0], &[0], 3000);
+            scene.world.run_for(Duration::from_millis(4));
+        }
+    };
+    append_quickly(&mut scene);
+    let overruns = scene.world.count_messages(
+        |it| matches!(it.response(), Some(Response::Update(update)) if !update.overrun.is_empty()),
+    );
+    scene
+        .world
+        .delay_messages(Duration::from_millis(600), |it| matches!(it.request(), Some(Request::Subscribe(_))));
+    append_quickly(&mut scene);
+    assert_eq!(overruns.count(), 0);
+    scene.world.clear_filter();
+    scene.world.finish();
+}
+
 /// BUG-2760: beyond 1,024 epochs, it asked for each remote entry's admission by itself.
 #[test]
 fn a_poll_of_a_quiet_shard_that_has_waited_takes_few_reads() {

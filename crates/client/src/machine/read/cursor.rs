@@ -297,9 +297,11 @@ impl Cursor {
         ctx.calls.subscriptions.take_page(self.call, self.seen)
     }
 
-    /// For a reader that follows. The cursor is a member for as long as it keeps up, and nothing keeps it waiting.
+    /// For a reader that follows. The cursor is a member for as long as it keeps up, and its feed does not keep it waiting.
     pub fn review_membership(&mut self, ctx: &mut OpContext) {
-        let stalled_at = self.in_the_way_since.map(|since| since + ctx.view.tuning.resend_after);
+        // Until it has joined, what keeps it waiting is its own read. To give up then would keep a busy node busy (BUG-2761).
+        let waiting_since = self.in_the_way_since.filter(|_| self.is_subscribed());
+        let stalled_at = waiting_since.map(|since| since + ctx.view.tuning.resend_after);
         let is_keeping_up = self.buffer.bytes() < self.limit_bytes
             && stalled_at.is_none_or(|stalled_at| ctx.now < stalled_at)
             && self.search.is_none()
@@ -341,6 +343,7 @@ impl Cursor {
             (_, Standing::Covered) => {
                 ctx.calls.stop_reading(self.call, ctx.view);
                 (self.membership.phase, self.lease) = (Phase::Joined, None);
+                self.in_the_way_since = self.in_the_way_since.map(|_| ctx.now);
             }
             (Phase::Joining { has_hurried: false }, Standing::Behind(watermark)) => {
                 self.membership.phase = Phase::Joining { has_hurried: true };

@@ -253,7 +253,10 @@ impl Subscriptions {
 
     fn send(&mut self, now: Time, node: NodeId, watch_ms: u16, view: &mut View) {
         let session = self.sessions.get_mut(&node).expect("it has a session");
-        view.outbox.push_back((node, Request::Subscribe(Box::new(session.request(now, watch_ms)))));
+        view.outbox.push_back((
+            node,
+            Request::Subscribe(Box::new(session.request(now, watch_ms, self.members.len()))),
+        ));
     }
 
     pub fn handle_unsubscribed(&mut self, now: Time, node: NodeId, id: u64, view: &mut View) {

@@ -17,6 +17,9 @@ const MIN_WATCH_MS: u16 = 20;
 const WINDOW_PERIOD: Duration = Duration::from_millis(125);
 const MIN_WINDOW_BYTES: u64 = 256 << 10;
 
+/// Before they join, members read for themselves, and the request that opens the window waits behind those reads (BUG-2761).
+const MEMBER_WINDOW_BYTES: u64 = 2 << 10;
+
 pub struct Session {
     pub id: u64,
     serial: u64,
@@ -91,10 +94,10 @@ impl Session {
         self.watch.ends
     }
 
-    pub fn request(&mut self, now: Time, watch_ms: u16) -> Subscribe {
+    pub fn request(&mut self, now: Time, watch_ms: u16, members: usize) -> Subscribe {
         let watch_ms = watch_ms.max((now >= self.keep_alive_at()).into());
-        let window_bytes =
-            (2 * self.rate.bytes()).clamp(MIN_WINDOW_BYTES, Subscribe::MAX_WINDOW_BYTES.into()) as u32;
+        let wanted_bytes = (2 * self.rate.bytes()).max(members as u64 * MEMBER_WINDOW_BYTES);
+        let window_bytes = wanted_bytes.clamp(MIN_WINDOW_BYTES, Subscribe::MAX_WINDOW_BYTES.into()) as u32;
         self.serial += 1;
         if watch_ms > 0 || !self.changes.is_empty() {
             self.unanswered = Some((self.serial, self.unanswered.map_or(now, |(_, since)| since)));
