@@ -96,25 +96,31 @@ fn large_records_are_written_again_only_if_they_compress() {
 
 #[test]
 fn what_a_moving_trim_is_about_to_take_is_not_written_again() {
-    trim_a_moving_log(10);
-}
-
-#[test]
-fn nor_is_it_if_the_segment_is_old() {
-    trim_a_moving_log(500);
-}
-
-fn trim_a_moving_log(step_ms: u64) {
     let mut rig =
         Rig::new(Options { segment_bytes: 1 << 20, retain_bytes: Some(8 << 20), ..Options::default() });
     for index in 1..=300 {
-        rig.add_each(&[noise(index, 0..200, 200)], step_ms);
+        rig.add_each(&[noise(index, 0..200, 200)], 10);
         if index > 100 {
             rig.trim(REMOTE, index - 100);
         }
     }
     assert!(rig.files(".log").len() < 8, "segments were deleted");
     assert_eq!(rig.store.compaction_bytes(), 0);
+}
+
+/// The records are large, or the trims' own items and their padding would make the newer segments worth compacting.
+#[test]
+fn nor_is_it_if_the_segment_is_old() {
+    let mut rig =
+        Rig::new(Options { segment_bytes: 2 << 20, retain_bytes: Some(16 << 20), ..Options::default() });
+    for index in 1..=300 {
+        rig.add_each(&[noise(index, 0..20, 5000)], 500);
+        if index > 100 {
+            rig.trim(REMOTE, index - 100);
+        }
+        assert!(rig.files(".pack").is_empty(), "record {index} led to a pack");
+    }
+    assert!(rig.files(".log").len() < 8, "segments were deleted");
 }
 
 #[test]
