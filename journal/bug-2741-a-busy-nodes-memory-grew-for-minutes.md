@@ -9,7 +9,7 @@
 - mimalloc puts blocks of 84 to 512 KiB in pages of 4 MiB, one size to a page. The sizes of messages follow the load, and a few cached ones kept each page from every other size. A map of one node's heap had about a hundred such pages, nearly all partly used.
 - The [warm reserve](14-the-tail-was-fresh-memory.md) was one block of 128 MiB, which cannot fit among others. With it the largest node took 1,108 MiB, and without it 870.
 
-**The fix.** `.cargo/config.toml` builds mimalloc without those pages, and the reserve is in pieces of 1 MiB. A build that sets its own `CFLAGS`, or `cargo install --git`, gets only the second.
+**The fix.** `.cargo/config.toml` builds mimalloc without those pages, and the reserve is in pieces of 1 MiB. mimalloc has no option for the first at run time, and its crate has no feature. So `cargo install --git`, which ignores that file, needs the flag that [Install](../docs/INSTALL.md) shows.
 
 These ran side by side on too few cores, with entries of 2 KB and no reserve. Each has the range of six nodes, in MiB.
 
