@@ -66,10 +66,6 @@ pub(super) struct Pacer {
     ticked: Time,
     limit: Option<Limit>,
     busy: Busy,
-    /// The part of the readings that cuts did not shorten, and that is therefore not class 4's queue.
-    foreign: Duration,
-    /// The rate and the delay at the first cut for the present queue.
-    first_cut: (f64, Duration),
     /// When it last cut for the present queue, and how long that was.
     queue: Option<(Time, Duration)>,
 }
@@ -112,8 +108,6 @@ impl Default for Pacer {
             limit: None,
             busy: Busy::default(),
             queue: None,
-            foreign: Duration::ZERO,
-            first_cut: Default::default(),
         }
     }
 }
@@ -145,15 +139,7 @@ impl Pacer {
 
         self.peak_bytes_per_s = self.used_bytes_per_s.max(self.peak_bytes_per_s * PEAK_DECAY);
 
-        self.foreign = self.foreign.min(reading);
         self.record_reading(reading);
-        if self.used_bytes_per_s < 2.0 * MIN_BYTES_PER_S as f64
-            && self.foreign + self.delay <= 4 * MAX_FALL
-            && std::env::var_os("F").is_some()
-        {
-            self.foreign += std::mem::take(&mut self.delay);
-            (self.queue, self.limit, self.bytes_per_s) = (None, None, FULL_BYTES_PER_S);
-        }
         if self.delay.is_zero() {
             self.end_queue(now);
             self.recover(now);
@@ -179,11 +165,7 @@ impl Pacer {
         self.readings[0] = reading;
         self.delay = Duration::ZERO;
         for (factor, ticks) in STANDING {
-            let lowest = self.readings[..ticks]
-                .iter()
-                .copied()
-                .fold(reading, Duration::min)
-                .saturating_sub(self.foreign);
+            let lowest = self.readings[..ticks].iter().copied().fold(reading, Duration::min);
             if lowest > MIN_TARGET + factor * self.jitter {
                 self.delay = self.delay.max(lowest);
             }
@@ -201,21 +183,6 @@ impl Pacer {
         // What is used dips whenever a feed waits for credit, so the first cut is from its peak.
         let delivered = if self.queue.is_some() { self.used_bytes_per_s } else { self.peak_bytes_per_s };
         let bytes_per_s = delivered.min(self.bytes_per_s as f64);
-        let (first_bytes_per_s, first_delay) = self.first_cut;
-        if self.queue.is_none() {
-            self.first_cut = (bytes_per_s, self.delay);
-        } else if std::env::var_os("G").is_some()
-            && bytes_per_s < 0.7 * first_bytes_per_s
-            && bytes_per_s < 0.85 * self.busy.bytes_per_s(now)
-            && self.delay.abs_diff(first_delay) < first_delay / 4 + MIN_TARGET
-            && self.foreign + self.delay <= 4 * MAX_FALL
-        {
-            self.foreign += self.delay;
-            (self.delay, self.queue) = Default::default();
-            self.limit = Some(Limit { bytes_per_s: first_bytes_per_s, at: now, is_confirmed: false });
-            self.bytes_per_s = first_bytes_per_s as u64;
-            return;
-        }
         let is_confirmed = self.limit.is_some_and(|last| match self.queue {
             Some(_) => last.is_confirmed,
             None => (0.7..1.6).contains(&(bytes_per_s / last.bytes_per_s)),
@@ -227,7 +194,7 @@ impl Pacer {
     }
 
     fn end_queue(&mut self, now: Time) {
-        if self.readings[0] > self.foreign + MIN_TARGET + 4 * self.jitter {
+        if self.readings[0] > MIN_TARGET + 4 * self.jitter {
             return;
         }
         if self.queue.is_some() && now - self.busy.since >= LONG_QUEUE {
