@@ -1,6 +1,6 @@
 # Credit ahead of the load
 
-2027-01-08. Status: in use. Code: `ship/inflow.rs`.
+2027-01-08. Status: in use. Code: `ship/inflow.rs`. The switches and the trace are in 5084007c.
 
 ## The problem
 

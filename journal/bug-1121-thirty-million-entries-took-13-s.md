@@ -22,7 +22,8 @@ That is what is left of [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.
 The same run on `f19182b` took 14.1 s, and we read the pacers' gauges twice a second. The senders were allowed over 230 MB/s each. But three of the four receivers' pacers fell below 25 MB/s, one of them twice, and took two seconds or so to recover,
 while a seventh to a quarter of the processors' time was idle. So the pacer was a limit on real nodes too. We do not know how much of the 14 s it explains.
 
-**The test.** `jitter_that_begins_in_a_catch_up_does_not_make_it_late` in `testing/sim/tests/sim/slow_heals.rs` showed that limit, and now passes. So no test shows what is left. The run itself needs about 60 GB of memory. To repeat it, change `testing/workloads/split.toml` to `rate = 615_000`, `shares = { east = 20, central = 20, far = 1 }`, four readers, `retain_bytes = "3GiB"` and `dir = "/dev/shm"`.
+**The test.** `jitter_that_begins_in_a_catch_up_does_not_make_it_late` in `testing/sim/tests/sim/slow_heals.rs` showed that limit, and now passes. `open_bug_a_backlog_takes_most_of_the_spare_bandwidth_though_delays_change_each_second` shows what is left. The run itself needs about 60 GB of memory. To repeat it, change `testing/workloads/split.toml` to `rate = 615_000`, `shares = { east = 20, central = 20, far = 1 }`, four readers, `retain_bytes = "3GiB"` and `dir = "/dev/shm"`.
 Let the split last 54 s, and give the load a `curve` that is at a twentieth except for 50 s within it.
 
 **What is left.** Shipping has been rebuilt since those runs of 0.4.0. [On separate machines](470-the-full-load-on-separate-machines.md#the-last-series) it reads about half as fast as it does with no pacer, and those machines could not meet 5 s either way.
+A delay that lasts a second passes for a queue, and a backlog then gets a quarter of the spare bandwidth. [Two cures were tried](481-a-delay-that-is-not-our-queue.md).

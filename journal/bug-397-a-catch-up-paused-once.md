@@ -1,12 +1,6 @@
 # BUG-397: a catch-up paused for 12 s, once
 
-2027-01-02. Severity: medium. Status: **open**. It was looked for in the simulator, and not found.
-
-**Kind.** Slow heals.
-
-**What happens.** A catch-up once paused for 12 s. This has not been repeated, so it has no test.
-
-**How to avoid it.** No way is known.
+2027-01-02. Severity: medium. Status: fixed, by replacing the code. It was never reproduced.
 
 **How it showed.** On links of 100 Mbit/s with 400 MB to cross, a second, short cut came during the catch-up, and then a node froze for 10 s. It finished in the time that the links allowed.
 
@@ -22,3 +16,7 @@ So nothing shows that those fixes cured it. The search had no local load, and th
 **Cause.** Not known. Since the catch-up ended on time, the link was probably busy throughout. An epoch needs every lane, so one lane that falls behind the others would look like this.
 
 **Test.** `a_second_cut_and_a_frozen_node_do_not_pause_a_long_catch_up` in `testing/sim/tests/sim/slow_heals.rs` keeps two such cases. It passes, so no test shows the bug.
+
+**Why it is closed.** Each feed then had its own window, so one lane could starve. That code is gone: all feeds between two nodes [share a window](291-one-window-for-each-pair.md), and the oldest epoch goes first.
+We repeated the case on real nodes of a9c94f46, with 400 MB, 100 Mbit/s, a second cut of 1 s, and then a node frozen for 10 s at one end or the other.
+Each of the two runs had just one second in which no remote entry was delivered, once the flow had begun. They took 35 and 38 s, where the link needs 33.

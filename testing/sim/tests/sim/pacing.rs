@@ -12,10 +12,23 @@ const LANES: u32 = 6;
 const LOCAL_BYTES: usize = 4000;
 const LOCAL_EVERY: Duration = Duration::from_millis(2);
 
-/// Far's own appends, while every node's delay is drawn afresh each 20 ms.
+/// Every node's delay is drawn afresh so often, with this mean.
+#[derive(Clone, Copy, Debug)]
+struct Jitter {
+    mean: Duration,
+    every: Duration,
+}
+
+impl Jitter {
+    fn quick(mean_ms: u64) -> Self {
+        Self { mean: Duration::from_millis(mean_ms), every: Duration::from_millis(20) }
+    }
+}
+
+/// Far's own appends, and the jitter.
 struct Foreground {
     session: SessionId,
-    jitter: Duration,
+    jitter: Jitter,
     random: fastrand::Rng,
     turn: u32,
     awaited: Vec<(AppendId, Time)>,
@@ -24,9 +37,9 @@ struct Foreground {
 
 impl Foreground {
     fn step(&mut self, world: &mut World) {
-        if self.turn.is_multiple_of(10) {
+        if self.turn.is_multiple_of((self.jitter.every.as_millis() / LOCAL_EVERY.as_millis()) as u32) {
             for node in Vec::from_iter(world.all_nodes()) {
-                world.delay_link(node, self.jitter.mul_f64(-(1.0 - self.random.f64()).ln()));
+                world.delay_link(node, self.jitter.mean.mul_f64(-(1.0 - self.random.f64()).ln()));
             }
         }
         self.turn += 1;
@@ -47,7 +60,7 @@ impl Foreground {
 
 /// Returns the share of `bytes_per_s`, less the appends', at which a backlog of four seconds' worth drains once it has begun
 /// to flow. Also how many times as long far's appends then take, at p99.
-fn drain(limits: Limits, bytes_per_s: u64, jitter: Duration, seed: u64) -> (f64, f64) {
+fn drain(limits: Limits, bytes_per_s: u64, jitter: Jitter, seed: u64) -> (f64, f64) {
     const ENTRY_BYTES: u64 = 20_000;
     let mut shape = Shape { limits, ..Shape::of(&[3, 3], LANES as u16, LANES + 1) };
     // Appends then have a p99 of about 10 ms with no catch-up.
@@ -81,23 +94,21 @@ fn drain(limits: Limits, bytes_per_s: u64, jitter: Duration, seed: u64) -> (f64,
     let (during, took) = (load.take_p99(), ended - began);
     let spare_bytes_per_s = bytes_per_s as f64 - LOCAL_BYTES as f64 / LOCAL_EVERY.as_secs_f64();
     let share = (entries * ENTRY_BYTES) as f64 / took.as_secs_f64() / spare_bytes_per_s;
-    println!(
-        "jitter {jitter:?}, seed {seed}: {share:.2} of the spare bandwidth; p99 {before:?}, then {during:?}"
-    );
+    println!("{jitter:?}, seed {seed}: {share:.2} of the spare bandwidth; p99 {before:?}, then {during:?}");
     assert!(began - healed < Duration::from_secs(1), "it began to flow after {:?}", began - healed);
     (share, during.div_duration_f64(before))
 }
 
 const BYTES_PER_S: u64 = 50_000_000;
 
-fn through_links(jitter_ms: u64) -> [(f64, f64); 3] {
+fn through_links(jitter: Jitter) -> [(f64, f64); 3] {
     let limits = Limits { node_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() };
-    [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, Duration::from_millis(jitter_ms), seed))
+    [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, jitter, seed))
 }
 
 fn through_disks() -> [(f64, f64); 3] {
     let limits = Limits { disk_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() };
-    [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, Duration::ZERO, seed))
+    [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, Jitter::quick(0), seed))
 }
 
 fn assert_takes(least_share: f64, runs: [(f64, f64); 3]) {
@@ -111,13 +122,13 @@ fn assert_spares_appends(runs: [(f64, f64); 3]) {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_backlog_takes_most_of_the_spare_bandwidth_with_no_jitter() {
-    assert_takes(0.7, through_links(0));
+    assert_takes(0.7, through_links(Jitter::quick(0)));
 }
 
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_backlog_takes_most_of_the_spare_bandwidth_with_one_millisecond_of_jitter() {
-    let runs = through_links(1);
+    let runs = through_links(Jitter::quick(1));
     assert_takes(0.7, runs);
     assert_spares_appends(runs);
 }
@@ -125,9 +136,16 @@ fn a_backlog_takes_most_of_the_spare_bandwidth_with_one_millisecond_of_jitter() 
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_backlog_takes_most_of_the_spare_bandwidth_with_five_milliseconds_of_jitter() {
-    let runs = through_links(5);
+    let runs = through_links(Jitter::quick(5));
     assert_takes(0.7, runs);
     assert_spares_appends(runs);
+}
+
+#[test]
+#[ignore = "open bug: BUG-1121"]
+#[should_panic(expected = "the backlog was slow")]
+fn open_bug_a_backlog_takes_most_of_the_spare_bandwidth_though_delays_change_each_second() {
+    assert_takes(0.7, through_links(Jitter { every: Duration::from_secs(1), ..Jitter::quick(5) }));
 }
 
 #[test]
@@ -141,7 +159,7 @@ fn a_backlog_takes_half_of_a_slow_disk() {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_backlog_on_quiet_links_less_than_doubles_append_p99() {
-    assert_spares_appends(through_links(0));
+    assert_spares_appends(through_links(Jitter::quick(0)));
 }
 
 /// One lane's records are held up, so that all of 60 MB becomes admissible at once.
