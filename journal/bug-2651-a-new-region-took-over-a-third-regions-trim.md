@@ -19,4 +19,6 @@ A region that joins while cut off from an origin now waits for it, and so do the
 | While the origin is reachable | Seed 85047318 stalled for good. An origin whose members have a gap ranks behind a third region, so it was never asked. |
 | While one of the origin's members offers the record | The loss came back if the records were on former members, or the origin was cut off. |
 
-**Tests.** `a_new_region_gets_from_the_origin_what_a_third_has_trimmed`, the five scripts in `new_regions.rs`, and mutants 2651, 2700 and 2701.
+**Review.** A reading found two holes for a retired origin, both mended. Survivors were compared by one stamp each, and not shard by shard. And one empty replica could speak for a whole survivor.
+
+**Tests.** `a_new_region_gets_from_the_origin_what_a_third_has_trimmed`, the six scripts in `new_regions.rs`, and mutants 2651, 2700 and 2701.

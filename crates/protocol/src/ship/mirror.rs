@@ -8,10 +8,11 @@ use std::ops::RangeInclusive;
 use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Generation, Index, NodeId, Position, Record, Stamp, Stream, Time};
 
+use super::missed_trims::MissedTrim;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::sources::{Sources, is_old, lacks_admitted};
-use super::tombstones::{MissedCutoffs, missed_cutoff};
+use super::tombstones::{MissedCutoffs, missed_cutoffs};
 use crate::context::{NodeContext, RemoteRegions, Stock, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
@@ -91,11 +92,12 @@ impl Mirror {
                 break;
             }
             if let Some(receiver) = self.receiver.as_ref().filter(|it| it.is_foreign)
-                && let Some(cutoff) = missed_cutoff(ctx, &record)
+                && let Some(cutoffs) = missed_cutoffs(ctx, &record)
             {
                 // If it is unclear whose trim this is, a fresh receiver finds out.
                 if !receiver.is_mixed {
-                    self.sources.trims.record(ctx.now, receiver.source.0, cutoff);
+                    let trim = MissedTrim { cutoffs, ..MissedTrim::default() };
+                    self.sources.trims.record(ctx, stream, receiver.source.0, trim);
                 }
                 if receiver.is_mixed || !self.sources.trims.counts(ctx, stream, receiver.source.0) {
                     self.receiver.take().expect("it sent the record").pull_nothing(ctx);
@@ -183,7 +185,8 @@ impl Mirror {
             receiver.tick(ctx);
             self.source_log.log_if_due(ctx, receiver);
             if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
-                self.sources.trims.record(ctx.now, receiver.source.0, point.trim.through.clock);
+                let trim = MissedTrim { through: point.trim.through.clock, ..MissedTrim::default() };
+                self.sources.trims.record(ctx, stream, receiver.source.0, trim);
                 let loses_nothing = point.trim.through.newest_entry <= ctx.store.trim(stream).through.closed;
                 if loses_nothing || self.sources.trims.counts(ctx, stream, receiver.source.0) {
                     let body =

@@ -5,7 +5,7 @@
 //! place of entries that this region must keep. See journal/114.
 
 use sennit_storage::Store;
-use sennit_wire::{Cutoffs, Index, Record, Stamp, Stream, Tombstone};
+use sennit_wire::{Cutoffs, Index, Record, Stream, Tombstone};
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::messages::{ReplicaMessage, ReplicationMessage, RetentionMessage};
@@ -22,9 +22,13 @@ fn was_here(ctx: &NodeContext, tombstone: &Tombstone) -> bool {
         || tombstone.newest.epoch() <= RemoteRegions::admitted_here(ctx)[tombstone.newest.origin()]
 }
 
-/// The latest cutoff that this region would take over with another region's record.
-pub(super) fn missed_cutoff(ctx: &NodeContext, record: &Record) -> Option<Stamp> {
-    foreign_tombstones(&ctx.store, record).filter(|(_, it)| !was_here(ctx, it)).map(|(_, it)| it.cutoff).max()
+/// The cutoffs that this region would take over with another region's record, if there are any.
+pub(super) fn missed_cutoffs(ctx: &NodeContext, record: &Record) -> Option<Cutoffs> {
+    let mut cutoffs = None::<Cutoffs>;
+    for (_, tombstone) in foreign_tombstones(&ctx.store, record).filter(|(_, it)| !was_here(ctx, it)) {
+        cutoffs.get_or_insert_default().shards.raise(tombstone.shard, tombstone.cutoff);
+    }
+    cutoffs
 }
 
 /// What was trimmed before this region joined the cluster. The lane commits that as a trim of its own, so

@@ -9,12 +9,13 @@ use sennit_wire::{AdminCommand, Lane, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
+const SOUTH: Origin = Origin(2);
 const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
 const SECOND: Duration = Duration::from_secs(1);
 
 /// The last region has yet to be added. East has written ten entries.
 fn cluster(region_sizes: &[u16]) -> (World, Vec<AppendId>) {
-    let mut shape = Shape { trims_shards: true, ..Shape::of(region_sizes, 1, 2) };
+    let mut shape = Shape { trims_shards: true, ..Shape::of(region_sizes, 1, 3) };
     (shape.storage.retain_age, shape.tuning.repair_after) = (Some(SECOND), 300 * SECOND);
     let mut world = World::with_regions(region_sizes.len() - 1, shape, 1);
     world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
@@ -41,6 +42,24 @@ fn expire(world: &mut World, region: Origin) {
     keep_all(world, region);
     let store = world.server(world.replicas(region, STREAM.lane)[0]).unwrap().store();
     assert_eq!(store.trim(STREAM).through.entries, store.tip(STREAM).entries);
+}
+
+/// Appends enough to a shard for a trim of it to be compacted.
+fn fill(world: &mut World, shard: u32) -> Vec<AppendId> {
+    let session = world.new_session(EAST);
+    let entries = Vec::from_iter((0..100).map(|_| world.append_sized(session, &[shard], 4000)));
+    world.run_for(2 * SECOND);
+    entries
+}
+
+/// Trims the shards to their ends, and gives compaction time to leave tombstones.
+fn trim(world: &mut World, region: Origin, shards: &[u32]) {
+    let session = world.new_session(region);
+    let reader = world.read(session, shards, Start::Oldest, Until::End);
+    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+    let sets = shards.iter().map(|shard| (*shard).into()).collect();
+    world.trim(session, sets, world.reading(reader).bookmark.clone().unwrap());
+    world.run_for(60 * SECOND);
 }
 
 /// Leaves east's entries so far on nodes that are no longer members of their lane.
@@ -126,14 +145,8 @@ fn a_new_region_hears_of_a_trim_from_an_origin_whose_members_are_new() {
 #[test]
 fn a_new_region_gets_from_the_origin_a_shard_that_a_third_has_trimmed() {
     let (mut world, _) = cluster(&[3, 3, 3]);
-    let session = world.new_session(EAST);
-    let entries = Vec::from_iter((0..100).map(|_| world.append_sized(session, &[1], 4000)));
-    world.run_for(2 * SECOND);
-    let session = world.new_session(WEST);
-    let reader = world.read(session, &[1], Start::Beginning, Until::End);
-    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
-    world.trim(session, vec![1.into()], world.reading(reader).bookmark.clone().unwrap());
-    world.run_for(60 * SECOND);
+    let entries = fill(&mut world, 1);
+    trim(&mut world, WEST, &[1]);
 
     let tombstones = world.count_messages(|it| {
         it.shipment().is_some_and(|it| it.records.iter().any(|it| it.tombstones().next().is_some()))
@@ -145,7 +158,6 @@ fn a_new_region_gets_from_the_origin_a_shard_that_a_third_has_trimmed() {
 
 #[test]
 fn a_new_region_gets_a_retired_regions_entries_from_the_survivor_that_keeps_the_most() {
-    const SOUTH: Origin = Origin(2);
     let (mut world, _) = cluster(&[3, 3, 3, 3]);
     expire(&mut world, SOUTH);
     let entries = append(&mut world);
@@ -155,4 +167,22 @@ fn a_new_region_gets_a_retired_regions_entries_from_the_survivor_that_keeps_the_
     world.run_for(20 * SECOND);
     let new = add_region(&mut world, Some(SOUTH));
     assert_eq!(read(&mut world, new, Start::Oldest), Ok(entries));
+}
+
+/// Both survivors have trimmed the first entries, and only south has trimmed the later ones.
+#[test]
+fn a_new_region_gets_each_shard_of_a_retired_region_from_a_survivor_that_has_it() {
+    let (mut world, _) = cluster(&[3, 3, 3, 3]);
+    fill(&mut world, 1);
+    // So that the shards are compacted into different bundles.
+    world.run_for(60 * SECOND);
+    let entries = fill(&mut world, 2);
+    trim(&mut world, SOUTH, &[1, 2]);
+    fill(&mut world, 1);
+    trim(&mut world, WEST, &[1]);
+    world.destroy_region(EAST);
+    world.order(WEST, AdminCommand::Retire(EAST));
+    world.run_for(20 * SECOND);
+    let new = add_region(&mut world, Some(SOUTH));
+    assert_eq!(world.replay(new, &[2]), entries);
 }
