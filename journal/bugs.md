@@ -82,9 +82,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [392](bug-392-one-lane-catches-up-at-a-fixed-speed.md) | medium | fixed | One lane caught up at 215 MB/s, whatever the hardware |
 | [393](bug-393-the-pacer-takes-jitter-for-congestion.md) | medium | fixed | The pacer took jitter for congestion |
 | [394](bug-394-a-heal-is-late-if-a-node-goes-silent.md) | medium | fixed | A heal missed its second if a node went silent as the link returned |
-| [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | **open** | A catch-up queued seconds of records on a thin link, and restarts wasted them |
+| [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | fixed | A catch-up queued seconds of records on a thin link, and restarts wasted them |
 | [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | **open** | Appends can stop in a long split, or when two of four nodes crash |
-| [397](bug-397-a-catch-up-paused-once.md) | medium | **open** | A catch-up paused for 12 s, once |
+| [397](bug-397-a-catch-up-paused-once.md) | medium | fixed | A catch-up paused for 12 s, once |
 | [400](bug-400-a-new-variant-was-read-under-an-old-label.md) | low | fixed | A variant of version 5 was decoded in a message of version 4 |
 | [410](bug-410-a-member-ended-early.md) | high | fixed | A member with an end could stop before it, after a commit whose outcome was unknown |
 | [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | **open** | A trim behind a snapshot waited for a remote link |
@@ -285,6 +285,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2660](bug-2660-a-producers-first-batch-was-lost.md) | high | fixed | A Kafka producer's first batch was acknowledged, and never stored |
 | [2661](bug-2661-a-named-writer-misjudges-a-recreated-topic.md) | medium | fixed | A named writer misjudged its old numbers in a topic that was created again |
 | [2662](bug-2662-overlapping-raises-refused-kafka-batches.md) | medium | fixed | Overlapping raises still made a broker refuse batches for good |
+| [2702](bug-2702-a-few-readings-passed-for-a-queue.md) | low | fixed | A few readings passed for a queue |
 | [2710](bug-2710-a-batch-overtook-one-at-another-broker.md) | high | fixed | A Kafka producer's batch overtook one that was on its way to another broker |
 | [2720](bug-2720-a-refused-number-was-called-committed.md) | medium | fixed | A number that a deletion refused was called committed |
 | [2721](bug-2721-atomic-appends-starve-on-a-crowded-lane.md) | medium | fixed | Atomic appends starved on a crowded lane |

@@ -56,9 +56,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [366](bug-366-a-small-full-disk-never-resumes.md) | high | A small disk that had filled never resumed after a trim |
 | [384](bug-384-small-requests-take-unbounded-time.md) | high | Small requests took unbounded time |
 | [386](bug-386-each-trim-logged-every-shard.md) | medium | One token's million shards halved everybody's retention |
-| [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | A catch-up queued seconds of records on a thin link, and restarts wasted them |
 | [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | Appends can stop in a long split, or when two of four nodes crash |
-| [397](bug-397-a-catch-up-paused-once.md) | medium | A catch-up paused for 12 s, once |
 | [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | A trim behind a snapshot waited for a remote link |
 | [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | A trim behind a snapshot cannot free a full disk if there is another region |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |

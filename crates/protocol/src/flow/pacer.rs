@@ -16,6 +16,8 @@ use sennit_wire::Time;
 use crate::timeouts::{BASE_DELAY_PERIOD, DELAY_READING_TIMEOUT};
 
 const MIN_TARGET: Duration = Duration::from_millis(2);
+/// The target while readings are sparse, and too few to tell the jitter.
+const UNSURE_TARGET: Duration = Duration::from_millis(20);
 /// A queue counts once it has been so many times the jitter above [`MIN_TARGET`] for so many ticks.
 const STANDING: [(u32, usize); 2] = [(32, 2), (12, READINGS)];
 const READINGS: usize = 5;
@@ -164,9 +166,13 @@ impl Pacer {
         self.readings.rotate_right(1);
         self.readings[0] = reading;
         self.delay = Duration::ZERO;
+        // Sparse traffic leaves a reading in place for several ticks, so two chance delays can look like a standing queue.
+        let is_sparse = self.readings.windows(2).any(|pair| pair[0] == pair[1] && !pair[0].is_zero());
+        let is_unsure = is_sparse && self.jitter_readings < JITTER_READINGS / 2;
+        let least = if is_unsure { UNSURE_TARGET } else { MIN_TARGET };
         for (factor, ticks) in STANDING {
             let lowest = self.readings[..ticks].iter().copied().fold(reading, Duration::min);
-            if lowest > MIN_TARGET + factor * self.jitter {
+            if lowest > least.max(MIN_TARGET + factor * self.jitter) {
                 self.delay = self.delay.max(lowest);
             }
         }
@@ -370,6 +376,20 @@ mod tests {
                 "{bytes_per_s}, {lag_ticks}: {share}, {longest:?}"
             );
         }
+    }
+
+    /// BUG-2702. These are the readings of a sender whose region had no appends.
+    #[test]
+    fn a_few_sparse_readings_show_only_a_long_queue() {
+        let is_cut = |scale: u64| {
+            let mut pacer = Pacer::default();
+            for (tick, delay_ms) in (1..).zip([4, 4, 4, 4, 4, 5, 5, 11, 11, 9, 9, 9, 9]) {
+                pacer.record(100_000);
+                pacer.tick(Time(tick * 20_000_000), Duration::from_millis(scale * delay_ms));
+            }
+            pacer.bytes_per_s < FULL_BYTES_PER_S
+        };
+        assert_eq!([1, 10].map(is_cut), [false, true]);
     }
 
     #[test]
