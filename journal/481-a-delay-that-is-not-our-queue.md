@@ -1,6 +1,6 @@
 # A delay that is not our queue
 
-2027-01-08. Status: not in use. The code is in the commit "flow: try discounting a delay that class 4 did not cause".
+2027-01-08. Status: not in use. The code is in 70f62dc5.
 
 ## The problem
 
