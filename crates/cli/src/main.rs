@@ -6,6 +6,7 @@
 mod print;
 
 mod admin;
+mod allocator;
 mod append;
 #[cfg(feature = "testing")]
 mod bench;
