@@ -25,42 +25,36 @@ static ALLOCATOR: Allocator = Allocator;
 
 struct Allocator;
 
-/// Each block begins with the address of the one below it.
+/// The addresses are kept here, since a list through the blocks would wait for each one's memory.
 struct Stack {
-    top: Cell<*mut u8>,
     len: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_STACKED],
 }
 
 struct Stacks([Stack; MAX_SMALL_BYTES / STEP_BYTES]);
 
 thread_local! {
-    static STACKS: Stacks = const { Stacks([const { Stack { top: Cell::new(ptr::null_mut()), len: Cell::new(0) } }; _]) };
+    static STACKS: Stacks = const { Stacks([const { Stack::new() }; _]) };
 }
 
 impl Stack {
+    const fn new() -> Self {
+        Self { len: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; _] }
+    }
+
     #[inline]
     fn pop(&self) -> Option<*mut u8> {
         self.len.set(self.len.get().checked_sub(1)?);
-        let block = self.top.get();
-        // SAFETY: the stack owns the block, and `push` wrote this address.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
-        Some(block)
+        self.blocks.get(self.len.get()).map(Cell::get)
     }
 
     /// Returns whether there was room.
-    ///
-    /// # Safety
-    ///
-    /// The block must be of this stack's size, and no longer in use.
     #[inline]
-    unsafe fn push(&self, block: *mut u8) -> bool {
-        let has_room = self.len.get() < MAX_STACKED;
-        if has_room {
-            // SAFETY: every small block is large and aligned enough for an address.
-            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
-            self.len.set(self.len.get() + 1);
-        }
-        has_room
+    fn push(&self, block: *mut u8) -> bool {
+        let Some(top) = self.blocks.get(self.len.get()) else { return false };
+        top.set(block);
+        self.len.set(self.len.get() + 1);
+        true
     }
 }
 
