@@ -6,7 +6,6 @@
 mod print;
 
 mod admin;
-mod allocator;
 mod append;
 #[cfg(feature = "testing")]
 mod bench;

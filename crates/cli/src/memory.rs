@@ -1,9 +1,12 @@
-//! Keeping the allocator's memory resident.
+//! The allocator.
 
 use std::time::Duration;
 use std::{hint, thread};
 
 use sennit_node::cpu_time;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
