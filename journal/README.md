@@ -140,6 +140,7 @@ Older entries use earlier words:
 | 480 | [Credit ahead of the load](480-credit-ahead-of-the-load.md) | In use |
 | 481 | [A delay that is not our queue](481-a-delay-that-is-not-our-queue.md) | Not in use |
 | 361 | [Where the protocol's time goes](361-where-the-protocols-time-goes.md) | In use |
+| 495 | [The cost that does not follow the bytes](495-the-cost-that-does-not-follow-the-bytes.md) | In use |
 | 500 | [What a byte meets between the socket and the disk](500-what-a-byte-meets.md) | In use |
 | 280 | [A link measures itself, and keeps a fixed number of connections](280-a-link-measures-itself.md) | In use |
 
