@@ -28,6 +28,7 @@ The three parts were not timed apart, since each direction costs its whole round
 
 - A node that has left a lane is no longer verified (H1), so it refused the next pull and ended the feed. For that second it now ships copies to its own region, as a member would that had yet to hear of the move.
 - A neighbour that overtakes the old feed may be living on that same feed. Only a remote source ends the overlap early.
+- A new member fetches what is admitted from any neighbour, which may then pull from it. The copy had just grown, so it kept that source for one more tick, and both starved. One move cost just over 50 ms. It now chooses again at the next tick.
 
 ## Costs
 

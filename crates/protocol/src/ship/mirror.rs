@@ -29,7 +29,7 @@ pub(super) struct Mirror {
     /// The member that pulled from the origin until this node joined.
     pub former_gateway: Option<NodeId>,
     sources: Sources,
-    /// The lane's generation when the source was last chosen.
+    /// The lane's generation when a lasting source was last chosen.
     chosen_in: Generation,
     /// The newest closed epoch that will be on disk at each LSN.
     pub unsynced: VecDeque<(Lsn, Epoch)>,
@@ -206,7 +206,10 @@ impl Mirror {
                 }
             };
         }
-        self.chosen_in = placement.generation();
+        // A neighbour that supplies what is admitted may be pulling from this node, so the next tick chooses again.
+        if !lacks_admitted(ctx, stream) {
+            self.chosen_in = placement.generation();
+        }
         let present = self.receiver.as_ref().filter(|it| it.fault.is_none());
         let source = self.sources.choose(ctx, stream, placement, present, avoids_origin);
         if source.is_none() || source != present.map(|it| it.source) {
