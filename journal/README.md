@@ -160,7 +160,8 @@ Older entries use earlier words:
 | 390 | [Readers share their work by token, and drop out by shard](390-readers-share-work-and-drop-out-by-shard.md) | In part |
 | 445 | [Why the readers' changes failed two scripts](445-why-the-readers-changes-failed-two-scripts.md) | In use |
 | 510 | [What a poll costs](510-what-a-poll-costs.md) | In use |
-| 511 | [Reads give way while cores are short](511-reads-give-way-while-cores-are-short.md) | In use |
+| 511 | [Reads give way while cores are short](511-reads-give-way-while-cores-are-short.md) | Not kept |
+| 512 | [A sweep of readers' number, width and clients](512-a-sweep-of-readers.md) | A measurement |
 
 ## Storage, history and repair
 

@@ -34,7 +34,6 @@ type LinkLabels = [(&'static str, String); 2];
 pub struct Metrics {
     pub clients: Gauge,
     pub engine_has_own_thread: Gauge,
-    pub read_surcharge: Gauge,
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
@@ -166,7 +165,6 @@ impl Default for Metrics {
         Self {
             clients: Gauge::default(),
             engine_has_own_thread: Gauge::default(),
-            read_surcharge: Gauge::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
@@ -224,11 +222,6 @@ impl Metrics {
             "engine_has_own_thread",
             "1 while the protocol is too busy to share a thread with sockets",
             self.engine_has_own_thread.clone(),
-        );
-        registry.register(
-            "read_surcharge",
-            "Above 0 while the node is short of cores, and slows a token's reads for others' appends",
-            self.read_surcharge.clone(),
         );
         registry.register(
             "forbidden_requests",

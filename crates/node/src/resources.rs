@@ -55,12 +55,6 @@ pub fn thread_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
-/// How long this thread has been ready to run, and had no core. It is known only on Linux, and is zero elsewhere.
-pub fn thread_core_wait() -> Duration {
-    let figures = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(figures.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
-}
-
 /// The most memory that this process has held. It is known only on Linux, and is zero elsewhere.
 pub fn peak_rss_bytes() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();

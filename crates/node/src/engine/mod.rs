@@ -18,7 +18,6 @@ use sennit_wire::Time;
 
 use self::disks::{BucketThreads, Disks};
 use crate::clock::{now, wall_ms};
-use crate::resources::thread_core_wait;
 use crate::shared::Shared;
 use crate::shared::inbox::{Burst, Delivery};
 use crate::shared::io_threads::Round;
@@ -50,12 +49,9 @@ impl Engine {
     /// Runs the server for about so long. Returns how it ended, if it has left or halted.
     async fn run_for(&mut self, length: Duration, alarm: &mut Alarm) -> Option<Result<(), Failure>> {
         let (mut burst, until) = (Burst::default(), now(self.started).time + length);
-        let core_wait = thread_core_wait();
         loop {
             let round_began = now(self.started);
             if round_began.time >= until {
-                let elapsed = length + (round_began.time - until);
-                self.pace_reads(thread_core_wait().saturating_sub(core_wait).div_duration_f64(elapsed));
                 return None;
             }
             self.server.advance(round_began);
@@ -72,12 +68,6 @@ impl Engine {
             self.handle_requests(&mut burst, round_began.time);
             self.handle_others(&mut burst);
         }
-    }
-
-    fn pace_reads(&mut self, core_wait_share: f64) {
-        let surcharge = self.shared.read_pace.adjust(core_wait_share, self.server.recent_appenders());
-        self.server.set_read_surcharge(surcharge);
-        self.shared.metrics.read_surcharge.set(surcharge.into());
     }
 
     /// Each request is handled as of its arrival, so that its receipt can say how early it was.

@@ -48,20 +48,10 @@ impl Appenders {
         self.0[0] = Some((principal, now));
     }
 
-    pub fn recent(&self, now: Time) -> impl Iterator<Item = Principal> {
-        self.0
-            .iter()
-            .flatten()
-            .filter(move |(_, at)| now - *at < CONTENTION_TIMEOUT)
-            .map(|(principal, _)| *principal)
-    }
-
     /// What to charge a principal for some work.
-    pub fn price(&self, now: Time, principal: Principal, cost: usize, surcharge: u32) -> usize {
-        if self.recent(now).any(|other| other != principal) {
-            cost * (1 + surcharge as usize)
-        } else {
-            cost / UNCONTENDED_DISCOUNT
-        }
+    pub fn price(&self, now: Time, principal: Principal, cost: usize) -> usize {
+        let is_rival =
+            |(other, at): &(Principal, Time)| *other != principal && now - *at < CONTENTION_TIMEOUT;
+        if self.0.iter().flatten().any(is_rival) { cost } else { cost / UNCONTENDED_DISCOUNT }
     }
 }

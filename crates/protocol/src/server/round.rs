@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_storage::Store;
-use sennit_wire::{EpochVector, Principal, Response, Time};
+use sennit_wire::{EpochVector, Response, Time};
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::RemoteRegions;
@@ -235,16 +235,6 @@ impl Server {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.ctx.outputs.pop_front()
-    }
-
-    /// Makes a principal's reads cost its allowance so many times more while another appends. It is for a node that is short of cores.
-    pub fn set_read_surcharge(&mut self, surcharge: u32) {
-        self.reads.set_surcharge(surcharge);
-    }
-
-    /// The last two principals to append here, if they did so lately.
-    pub fn recent_appenders(&self) -> Vec<Principal> {
-        self.reads.recent_appenders(self.ctx.now)
     }
 
     /// Whether the heads are gathering appends for the next interval.

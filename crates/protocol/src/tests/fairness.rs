@@ -101,23 +101,6 @@ fn the_time_of_many_rounds_while_another_appends() {
     assert_eq!(paged(&region).len(), 15_001);
 }
 
-/// BUG-384: without the surcharge, it would get over 9,000.
-#[test]
-fn the_time_of_many_rounds_while_cores_are_short() {
-    let mut region = Region::new(&[&[0, 1]]);
-    (0..500).for_each(|serial| _ = region.stamp(&Append { confirmed: serial, ..batch(0, serial) }));
-    region.nodes[0].server.set_read_surcharge(8);
-    let Request::Read(read) = read(0, Selection::Only(vec![Shard::ADMISSIONS])) else { unreachable!() };
-    for cursor in 0..3000 {
-        let read = Read { id: ReadId { cursor, serial: 1 }, ..(*read).clone() };
-        region.nodes[0].request_as(HOG, HOG, Request::Read(Box::new(read)));
-    }
-    (0..400).for_each(|_| region.happen(0, Event::Wait(Duration::ZERO)));
-    assert!(paged(&region).len() < 1200, "{} reads were answered without a pause", paged(&region).len());
-    (0..200).for_each(|_| region.happen(0, Event::Wait(Duration::from_millis(20))));
-    assert_eq!(paged(&region).len(), 3000);
-}
-
 /// BUG-384.
 #[test]
 fn reads_that_wait_for_an_allowance() {

@@ -53,7 +53,6 @@ pub(super) struct ReadSlots {
     last_place: QueuePlace,
     pub allowances: Allowances,
     pub appenders: Appenders,
-    pub surcharge: u32,
     round_began: Time,
     /// How many reads the disk has lately finished, once it has finished any.
     finished: Option<RateWindow>,
@@ -111,7 +110,7 @@ impl ReadSlots {
 
     pub fn charge(&mut self, principal: Principal, scan_cost: usize) {
         self.pools[ReadClass::Memory as usize].shares.add(principal, scan_cost);
-        let price = self.appenders.price(self.round_began, principal, scan_cost, self.surcharge);
+        let price = self.appenders.price(self.round_began, principal, scan_cost);
         self.allowances.charge(self.round_began, principal, price);
     }
 
