@@ -15,6 +15,7 @@ use sennit::{Client, Pending};
 use crate::broker::Caller;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Request};
+use crate::in_flight::Streak;
 use crate::{admin, group, list_offsets, metadata, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
@@ -55,27 +56,33 @@ pub enum Arrival {
         request: Request,
         client: Client,
         barrier: Pending,
+        is_at_limit: bool,
     },
     Other(Request),
 }
 
-pub async fn arrive(caller: &Caller, request: Request) -> Result<Arrival> {
+pub async fn arrive(caller: &Caller, request: Request, is_at_limit: bool) -> Result<Arrival> {
     check_version(&request)?;
     Ok(match request.key {
         ApiKey::Produce => {
             let client = caller.client().await?;
             let barrier = client.barrier();
-            Arrival::Produce { request, client, barrier }
+            Arrival::Produce { request, client, barrier, is_at_limit }
         }
         _ => Arrival::Other(request),
     })
 }
 
 /// Does the part of a request that must come before the connection's next. That is all of it, but for waiting on appends.
-pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival) -> Result<Answer> {
+pub async fn begin(
+    caller: &Arc<Caller>,
+    fetcher: &mut Fetcher,
+    streak: &mut Streak,
+    arrival: Arrival,
+) -> Result<Answer> {
     let request = match arrival {
-        Arrival::Produce { request, client, barrier } => {
-            return produce::begin(caller, request, client, barrier).await;
+        Arrival::Produce { request, client, barrier, is_at_limit } => {
+            return produce::begin(caller, request, client, barrier, is_at_limit, streak).await;
         }
         Arrival::Other(request) => request,
     };

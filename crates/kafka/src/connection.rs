@@ -24,6 +24,7 @@ use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Prefix};
+use crate::in_flight::{InFlight, Streak};
 use crate::sasl;
 use crate::unacknowledged::Unacknowledged;
 
@@ -127,13 +128,13 @@ impl Connection {
         });
         let ((input, output), (begun, due)) =
             (tokio::io::split(&mut self.socket), mpsc::channel(MAX_UNANSWERED));
-        let (arrived, waiting) = mpsc::channel(MAX_WAITING);
+        let ((arrived, waiting), in_flight) = (mpsc::channel(MAX_WAITING), InFlight::default());
         // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
-        let receiving = receive(&caller, &thread.balancer, self.prefix, input, arrived).map(Ok);
+        let receiving = receive(&caller, &thread.balancer, &in_flight, self.prefix, input, arrived).map(Ok);
         let stages = try_join3(
             receiving,
             begin_requests(&caller, Fetcher::new(thread.readers.clone()), waiting, begun),
-            send_answers(output, due),
+            send_answers(&in_flight, output, due),
         );
         tokio::select! {
             biased;
@@ -176,6 +177,7 @@ async fn authenticate(
 async fn receive(
     caller: &Caller,
     balancer: &Balancer,
+    in_flight: &InFlight,
     mut first: Option<Prefix>,
     mut input: impl AsyncRead + Unpin,
     arrived: mpsc::Sender<(Arrival, Permit)>,
@@ -198,7 +200,8 @@ async fn receive(
         let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
         let request =
             timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
-        place.send((api::arrive(caller, request).await?, permit));
+        in_flight.record_request();
+        place.send((api::arrive(caller, request, in_flight.is_at_limit()).await?, permit));
     }
 }
 
@@ -208,6 +211,7 @@ async fn begin_requests(
     mut waiting: mpsc::Receiver<(Arrival, Permit)>,
     begun: mpsc::Sender<(Answer, Permit)>,
 ) -> Result<()> {
+    let mut streak = Streak::default();
     loop {
         let place = begun.reserve().await?;
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
@@ -215,7 +219,7 @@ async fn begin_requests(
                 if matches!(arrival, Arrival::Other(_)) {
                     drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?);
                 }
-                place.send((api::begin(caller, &mut fetcher, arrival).await?, permit))
+                place.send((api::begin(caller, &mut fetcher, &mut streak, arrival).await?, permit))
             }
             Ok(None) => return Ok(()),
             Err(_) => {}
@@ -226,6 +230,7 @@ async fn begin_requests(
 
 /// A group commit finishes many answers at once, and they go in one write.
 async fn send_answers(
+    in_flight: &InFlight,
     output: impl AsyncWrite + Unpin,
     mut due: mpsc::Receiver<(Answer, Permit)>,
 ) -> Result<()> {
@@ -243,6 +248,7 @@ async fn send_answers(
             ready = Some(next.await);
         }
         let Some((frame, _permit)) = ready.flatten() else { return Ok(()) };
+        in_flight.record_answer();
         in_time(write_frame(&mut output, &frame?)).await?;
     }
 }

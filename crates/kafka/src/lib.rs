@@ -11,7 +11,7 @@
 //! | `producer_ids` | How does an idempotent producer get its id? |
 //! | `broker` | What do all connections share, and who is calling? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
-//! | `unacknowledged` | Is a batch its producer's oldest? |
+//! | `in_flight` | Is a producer held back by its own limit? |
 //! | `produce` | How does a batch become entries? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
 //! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
@@ -37,6 +37,7 @@ mod frame;
 #[doc(hidden)]
 pub mod fuzzing;
 mod group;
+mod in_flight;
 mod list_offsets;
 mod metadata;
 mod partition;

@@ -2,9 +2,6 @@
 //!
 //! Kafka's clients carry no context. So a request waits for a [barrier](sennit::Client::barrier) that began after it
 //! arrived, which puts its records after all that the region had acknowledged or delivered.
-//!
-//! The requests that share a barrier are already a group commit. So their runs are [marked](Run::synchronous), and do not
-//! make the node gather them again. See journal/485.
 
 use anyhow::{Result, ensure};
 use futures::FutureExt;
@@ -20,6 +17,7 @@ use crate::broker::Caller;
 use crate::compression::decompress;
 use crate::failure::Failure;
 use crate::frame::{Answer, Frame, Request};
+use crate::in_flight::Streak;
 use crate::partition::{Partition, offset_base};
 use crate::source::is_merged;
 use crate::unacknowledged::{Noted, Unacknowledged};
@@ -43,15 +41,29 @@ struct Submitted {
 }
 
 /// Submits the records, in order. The answer waits for them to be durable, whatever `acks` is.
-pub async fn begin(caller: &Caller, request: Request, client: Client, barrier: Pending) -> Result<Answer> {
+pub async fn begin(
+    caller: &Caller,
+    request: Request,
+    client: Client,
+    barrier: Pending,
+    is_at_limit: bool,
+    streak: &mut Streak,
+) -> Result<Answer> {
     let ProduceRequest { acks, topic_data, .. } = request.decode()?;
     let batches: usize = topic_data.iter().map(|topic| topic.partition_data.len().max(1)).sum();
     ensure!(batches <= MAX_BATCHES, "a request has {batches} batches, and the limit is {MAX_BATCHES}");
     let unacknowledged = caller.unacknowledged.clone();
     ensure!(unacknowledged.count() + batches <= MAX_UNACKNOWLEDGED, "too many batches are unacknowledged");
+    streak.record(&topic_data);
+    let is_synchronous = is_at_limit && streak.is_long();
     let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
-    let mut submitter =
-        Submitter { caller, session: client.session(), client, spare_bytes: MAX_DECOMPRESSED_BYTES };
+    let mut submitter = Submitter {
+        caller,
+        session: client.session(),
+        client,
+        is_synchronous,
+        spare_bytes: MAX_DECOMPRESSED_BYTES,
+    };
     let mut topics = Vec::new();
     for topic in topic_data {
         let found = match &passed {
@@ -97,6 +109,8 @@ struct Submitter<'a> {
     caller: &'a Caller,
     client: Client,
     session: Session,
+    /// See [`crate::in_flight`].
+    is_synchronous: bool,
     /// How much more the request may decompress to.
     spare_bytes: usize,
 }
@@ -143,7 +157,7 @@ impl Submitter<'_> {
         let mut pending = Vec::new();
         for run in numbered(runs, batch.sequence) {
             let run = run.after_unacknowledged(!is_oldest || !pending.is_empty());
-            pending.push(self.session.submit_run(run.synchronous(true)).await);
+            pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use sennit_wire::{Anchor, Epoch, Lane, LaneClock, NodeId, Refusal, Request, Response, Selection, Time};
 
-use super::append::{Completion, next_multiple};
+use super::append::Completion;
 use super::calls::{CallId, Calls, Mailbox, Target};
 use super::view::{Reach, SHORT_WAIT, View};
 use super::{ClientCore, OpContext, Operation, Pending, PendingOp};
@@ -38,12 +38,10 @@ struct Planned {
 }
 
 impl Planned {
-    /// While appends are in flight, barriers begin at multiples of the linger, so that more appends share each one.
-    fn new(now: Time, is_busy: bool, view: &mut View, calls: &mut Calls) -> Self {
+    fn new(now: Time, view: &mut View, calls: &mut Calls) -> Self {
         let send_at = view.cadences.values_mut().filter_map(|cadence| cadence.send_at(now + LEAD)).min();
-        let unbatched_at = if is_busy { next_multiple(now, view.tuning.linger) } else { now };
         let (begin_at, mailbox) =
-            (send_at.map_or(unbatched_at, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
+            (send_at.map_or(now, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
         calls.set_alarm(mailbox, begin_at);
         Self { begin_at, mailbox, completion: Arc::default() }
     }
@@ -52,8 +50,7 @@ impl Planned {
 impl ClientCore {
     /// See [`Client::barrier`](crate::Client::barrier).
     pub fn barrier(&mut self, now: Time) -> Pending {
-        let is_busy = !self.is_complete() || self.barriers.running.is_some();
-        let plan = || Planned::new(now, is_busy, &mut self.view, &mut self.calls);
+        let plan = || Planned::new(now, &mut self.view, &mut self.calls);
         let pending = Pending::new(&self.barriers.next.get_or_insert_with(plan).completion, 0);
         if self.barriers.running.is_none() {
             self.advance_barriers(now);

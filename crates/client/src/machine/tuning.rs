@@ -12,7 +12,7 @@ pub struct Tuning {
     pub batches_in_flight: usize,
     /// The size of a full batch.
     pub batch_bytes: usize,
-    /// While a batch or an atomic append is in flight to a lane, the next one waits for up to this long. So does a barrier.
+    /// While a batch or an atomic append is in flight to a lane, the next one waits for up to this long.
     /// A node that is batching is instead sent to just before each of its group commits. Zero turns both off.
     pub linger: Duration,
     /// Submitting to a lane waits while this much is unacknowledged on it. Atomic appends have an

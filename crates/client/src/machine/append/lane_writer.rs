@@ -234,7 +234,7 @@ fn send_at(since: Time, in_flight: usize, head: NodeId, view: &mut View) -> Time
     }
 }
 
-pub fn next_multiple(now: Time, every: Duration) -> Time {
+fn next_multiple(now: Time, every: Duration) -> Time {
     let past_ns = ((now - Time::default()).as_nanos() as u64).checked_rem(every.as_nanos() as u64);
     now + (every - Duration::from_nanos(past_ns.unwrap_or(0)))
 }

@@ -38,7 +38,6 @@ pub use self::destination::{Destination, Destinations, PlacedBy};
 use self::in_flight::Batch;
 pub use self::key::{AppendKey, TokenTag};
 use self::lane_writer::LaneWriter;
-pub(super) use self::lane_writer::next_multiple;
 pub use self::named::{NamedWriter, OpenWriter};
 use self::numberer::Numberer;
 pub use self::pace::Pace;

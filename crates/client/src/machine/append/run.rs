@@ -66,8 +66,8 @@ impl Run {
         self
     }
 
-    /// Says whether waiting for a group commit would gain nothing, as when its caller gathers runs itself, or can send no
-    /// more until it is answered. Such a run waits only if other appends have made the node batch.
+    /// Says whether its producer can send no more until it is answered. Waiting for a group commit would only slow such
+    /// a producer, so its runs wait only if other appends have made the node batch.
     pub fn synchronous(mut self, is_synchronous: bool) -> Self {
         self.is_synchronous = is_synchronous;
         self
