@@ -83,11 +83,12 @@ def cpu_seconds(brokers: Brokers) -> float:
 
 def write_payloads(path: Path, record_bytes: int) -> None:
     """Orders in JSON, which LZ4 shrinks to about a half. A record of the usual size is one order."""
-    numbers, text = random.Random(1), ""
+    numbers, orders = random.Random(1), []
     for _ in range(50_000):
         order = {"order": numbers.randbytes(16).hex(), "buyer": numbers.randrange(10**7), "currency": "EUR"}
         order |= {"seller": numbers.randrange(10**5), "cents": numbers.randrange(10**6), "status": "accepted"}
-        text += json.dumps(order | {"trace": numbers.randbytes(16).hex()}).ljust(RECORD_BYTES)
+        orders.append(json.dumps(order | {"trace": numbers.randbytes(16).hex()}).ljust(RECORD_BYTES))
+    text = "".join(orders)
     starts = range(0, len(text), record_bytes)[:50_000]
     path.write_text("".join(text[start : start + record_bytes] + "\n" for start in starts))
 
