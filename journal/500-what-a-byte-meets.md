@@ -5,7 +5,7 @@
 ## The problem
 
 `main` took 9.6 cores, and twice its rate took 17.7. The bare control moves a million a second on 2.9. These are percentages of all the servers' samples, from `perf record -g` on a quiet 32-core AMD machine.
-Each column is one run. "After" also has that day's changes to the engine and the client, and lacks the last row of the next table.
+Each column is one run. "After" also has that day's changes to the engine and the client, and lacks the last three rows of the next table.
 
 | Work | 1 million, before | After | 2 million, before | After |
 |---|--:|--:|--:|--:|
@@ -31,7 +31,9 @@ At 1 million, waking the log's threads takes 3% more, and the allocator about 7%
 | A segment is not compacted within 2 s of a trim that cut into it. | 4.6% at 2 million |
 | The cache evicts by age, and not from the largest stream, which had only 5 MB. | Reads from disk fell from 0.05 cores to nothing at 2 million |
 | TLS reuses its buffer for reading ahead. | Not measured alone |
-| Up to three unused segments of a fast log wait to be recycled, and it is sampled for compaction only when it is seven segments over `retain_bytes`. | See below |
+| Up to three unused segments of a fast log wait to be recycled, and it is sampled for compaction only when it is seven segments over `retain_bytes`. | Fresh and freed files, and samples, were 7.4% at 2 million. A small run afterwards freed no file and took no sample. |
+| The disk thread that last fell idle is woken first. | Not measured alone |
+| A posting of the index is written without branches. | Not measured alone. Encoding indexes was 1.4%. |
 
 The first has another benefit. A record that is damaged in memory now fails its sum on the disk and at the next node, where it used to be given a new one.
 

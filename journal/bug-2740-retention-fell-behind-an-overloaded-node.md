@@ -9,7 +9,7 @@ Heads ask for scans ten times a second, and the lowest stream always went first.
 
 **The fix.** One job takes every scan that has been asked for, with up to eight indexes. Another takes up to eight deletions. On too few cores the disks then stayed between 5.2 and 6.7 GB.
 
-**What is left.** A region keeps whatever another has yet to admit, as it promises to. In `full-load` on one machine that is several seconds of log, at 4 GB a second, so those disks still reached 27 GB.
+**What is left.** A region keeps whatever another has yet to admit, as it promises to. In `full-load` on one machine remote delivery was 2 to 4 s behind the appends, at 4 GB a second. That probably explains why those disks still reached 27 GB in 30 s.
 [Its share of the disk](23-room-for-the-others.md) bounds that.
 
 **The test.** `retention_keeps_up_with_a_log_that_grows_by_a_segment_for_each_background_job`.
