@@ -77,7 +77,7 @@ struct Call {
     read_stream: ReadStream,
 }
 
-/// When a read was sent, and when its answer came.
+/// A large page that a node has lately sent, for the oldest read that it has.
 #[derive(Clone, Copy)]
 struct Delivery {
     asked: Time,
@@ -88,10 +88,7 @@ pub struct Calls {
     owners: FxHashMap<Mailbox, Owner>,
     calls: BTreeMap<CallId, Box<Call>>,
     alarms: BTreeSet<(Time, Mailbox)>,
-    /// For each node, a large page that it has lately sent, for the oldest read that it has.
     deliveries: BTreeMap<NodeId, Delivery>,
-    /// For each node, the newest read that it has answered. Later requests may still be in its socket.
-    backlogs: BTreeMap<NodeId, Delivery>,
     ends: SharedEnds,
     pub subscriptions: Subscriptions,
     timers: Timers,
@@ -184,7 +181,6 @@ impl Calls {
             calls: BTreeMap::new(),
             alarms: BTreeSet::new(),
             deliveries: BTreeMap::new(),
-            backlogs: BTreeMap::new(),
             ends: SharedEnds::default(),
             timers: Timers::default(),
             last_id,
@@ -413,11 +409,6 @@ impl Calls {
                 *last = delivery;
             }
         }
-        let is_news = self.backlogs.get(&from).is_none_or(|last| last.asked < call.sent_at);
-        if is_news && id.serial == call.read_stream.serial {
-            self.backlogs.insert(from, Delivery { asked: call.sent_at, arrived: now });
-            self.subscriptions.record_backlog(now, from, call.sent_at);
-        }
         match call.read_stream.handle_answer(id.serial, answered, call.request.is_some()) {
             AnswerFate::Stale => return,
             AnswerFate::Broken => {
@@ -581,18 +572,6 @@ impl Calls {
                 if let (Some(Request::Read(_)), Some(last)) = (&call.request, delivery)
                     && !call.is_turned_away
                     && last.asked <= call.sent_at.max(call.patient_until)
-                    && now < last.arrived + view.tuning.resend_after
-                {
-                    call.due = last.arrived + view.tuning.resend_after;
-                    self.timers.set(call);
-                    continue;
-                }
-                // Or the node has yet to come to this request, and to repeat it would only lengthen its backlog.
-                if let Some(last) = call.sent_to.and_then(|node| self.backlogs.get(&node))
-                    && matches!(call.request, Some(Request::Read(_)))
-                    && !call.is_turned_away
-                    && last.asked < call.sent_at
-                    && last.arrived > call.sent_at
                     && now < last.arrived + view.tuning.resend_after
                 {
                     call.due = last.arrived + view.tuning.resend_after;

@@ -259,13 +259,6 @@ impl Subscriptions {
         ));
     }
 
-    /// The node has answered a read that was sent at this time.
-    pub fn record_backlog(&mut self, now: Time, node: NodeId, asked: Time) {
-        if let Some(session) = self.sessions.get_mut(&node) {
-            session.record_backlog(now, asked);
-        }
-    }
-
     pub fn handle_unsubscribed(&mut self, now: Time, node: NodeId, id: u64, view: &mut View) {
         if self.sessions.get(&node).is_some_and(|session| session.id == id) {
             self.begin_again(now, node, view);

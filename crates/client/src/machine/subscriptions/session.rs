@@ -33,8 +33,6 @@ pub struct Session {
     heard: Time,
     /// The newest request that calls for an update and has had none, and since when the node has been silent.
     unanswered: Option<(u64, Time)>,
-    /// When the oldest of those requests was sent.
-    asked: Time,
     watch: Watch,
     pub spacing: Duration,
     /// The readers that need a watermark or an admission from it.
@@ -63,7 +61,6 @@ impl Session {
             confirm_at_bytes: u64::MAX,
             heard: now,
             unanswered: None,
-            asked: now,
             watch: Watch::default(),
             spacing: Duration::ZERO,
             waiting: Vec::new(),
@@ -103,9 +100,6 @@ impl Session {
         let window_bytes = wanted_bytes.clamp(MIN_WINDOW_BYTES, Subscribe::MAX_WINDOW_BYTES.into()) as u32;
         self.serial += 1;
         if watch_ms > 0 || !self.changes.is_empty() {
-            if self.unanswered.is_none() {
-                self.asked = now;
-            }
             self.unanswered = Some((self.serial, self.unanswered.map_or(now, |(_, since)| since)));
         }
         self.confirm_at_bytes = self.received_bytes + u64::from(window_bytes / 4);
@@ -128,15 +122,6 @@ impl Session {
         self.unanswered =
             self.unanswered.filter(|(serial, _)| *serial > update.applied).map(|(serial, _)| (serial, now));
         self.spacing = Duration::from_micros(update.spacing_us.into());
-    }
-
-    /// A node that is still answering earlier requests is not silent.
-    pub fn record_backlog(&mut self, now: Time, asked: Time) {
-        if let Some((_, since)) = &mut self.unanswered
-            && asked < self.asked
-        {
-            *since = now;
-        }
     }
 
     fn keep_alive_at(&self) -> Time {
