@@ -21,14 +21,14 @@ Each row ran once for 6 s, on four cores of a heavily loaded machine, so only la
 
 | Change | When the 300 tails had caught up, in each run |
 |---|---|
-| None | 5 s to never, in a dozen runs |
-| A read is charged only for the records that it looks in | Never |
+| None | 5 s to never, in four runs |
+| A read is charged only for the records that it looks in | Never, in five runs |
 | A cursor goes on joining though its own read is slow | Never, never |
 | The window grows with the members | 4 s, 5 s |
 | **The last two together** | 2 s, 3 s |
-| And no request is repeated while the node is answering earlier ones, which was not kept | 2 s, 3 s, never, never |
+| And no request is repeated while the node is answering earlier ones (a3c72910, not kept) | 2 s, never |
 
-The first guess was the token's allowance, but this cluster had no tokens. That change stayed, and is in every later row, because with tokens a read did grow dearer while it waited. Counting why cursors left then showed the window.
+"Never" means not within the run, of 6 or 8 s. The first guess was the token's allowance, but this cluster had no tokens. That change stayed, and is in every later row, because with tokens a read did grow dearer while it waited. Counting why cursors left then showed the window.
 
 A new tail still begins with a read for each of its streams. To join first, and read only what is missing, would remove the burst.
 
