@@ -232,6 +232,7 @@ Older entries use earlier words:
 | 400 | [A Kafka consumer's replay comes in large pages](400-a-kafka-replay-in-large-pages.md) | In use |
 | 401 | [A producer at its limit in flight does not make a node batch](401-a-producer-at-its-limit-does-not-make-a-node-batch.md) | In use |
 | 402 | [Kafka's connections move between threads](402-kafka-connections-move-between-threads.md) | In use |
+| 485 | [A broker that gathers its own runs](485-a-broker-that-gathers-its-own-runs.md) | Not in use |
 | 486 | [Finding an offset takes a few counts](486-finding-an-offset-in-a-few-counts.md) | In use |
 | 320 | [320: A group reads several topics, in classes of shards](320-a-group-reads-several-topics.md) | In use |
 | 321 | [321: A reset begins a generation, and a skip is a record of its own](321-steering-a-group.md) | In use |
