@@ -46,6 +46,24 @@ Rarer trims free segments in bursts. The store then kept only one spare file, so
 | Bulk links on the engine's thread | 7% of `light`, and 12% of `trickle`. But a backlog would then delay appends, and in `main` the two need more than 0.8 cores. |
 | Deleting [the idle mode](160-an-idle-server-skips-ticks.md) | An idle cluster of nine nodes took 0.28 and 0.31 cores, where it takes 0.18 and 0.21. The mode stays. |
 
+## On a machine to itself
+
+One build with switches ran on a 32-core VM whose host was slow. Each cell is server cores in two rounds of about 6 s. The variants of the first three scenes ran at once, which inflates them all. `main` ran alone, and has its append p99 in ms.
+All rows but the second have the allocator's stacks.
+
+| | `light` | `many-nodes` | `trickle` | `main` |
+|---|--:|--:|--:|--:|
+| All the changes | 4.56, 4.55 | 7.59, 7.37 | 1.74, 1.55 | 11.1 (22), 9.9 (12.6) |
+| Plain mimalloc, as adopted | 4.60, 4.63 | 7.66, 7.46 | 1.75, 1.57 | 12.5 (32), 10.1 (13.6) |
+| Without the two changes to links | 4.62, 4.73 | 7.82, 7.71 | 1.76, 1.57 | |
+| Ten trims a second | | | | 12.0 (22), 10.0 (13.2) |
+| Ticks on the turn | | | | 11.4 (16.6), 10.4 (15.1) |
+| A tick waits for the start's records | | | | 11.6 (17.4), 10.1 (12.9) |
+| Bulk links on the engine's thread | | | 1.59, 1.39 | |
+
+`main`'s differences are within its noise. In its first round some engines passed 0.8 cores and [took their own threads](353-a-busy-engine-has-its-own-thread.md), so a slow host costs more than its slowness.
+With 20,000 shards, one run had a p99 of 11.3 ms, where [461](461-the-figures-of-0.5.md) has 13.5. The client had changed too.
+
 ## Not built
 
 | Idea | The most that it could save, by estimate |
