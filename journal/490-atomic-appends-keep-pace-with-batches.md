@@ -19,6 +19,9 @@ Each row is one run of 4 s on a quiet 32-core machine, by `x.py` in e49c42b6. Ti
 One queue makes every atomic append wait as long as the hot lane's backlog. It also lets a trickle of batches release any number of them. So we chose the last, with four and not eight.
 Four is about the ratio of the two round trips, so neither kind gets more of a lane's work than the other.
 
+With four, and other changes of that day, flat out took 2.5 to 2.8 million on two hosts. On the slower one, atomic appends took 118/872 ms and others 43/1,620. That is still short of 0.4.0, which was not run on those hosts.
+The busiest network thread was 85% busy, and the busiest engine 63%. Eight would shorten the atomic tail, but its cost in an overload was not measured.
+
 ## Wrong guesses
 
 - **That the window cost the throughput.** It did not. Nor did a head's windows: three times as large took 2.31 million, and a congestion signal four times as late took 2.42.

@@ -33,3 +33,21 @@ Each row is one run of 4 s on a quiet 32-core machine. Times are p50/p99 in ms. 
 - **Entries of 10 KB still batch.** They come near 0.4.0's latency only at nearly its cost. `tuning.round` makes that trade.
 
 Our wrong guess was that timers of whole milliseconds made many of a busy client's batches late. Such a client also reads the clock as it submits.
+
+## Trials in the node, not adopted
+
+0011b598 has these, with one run each. The host varied: plain `main` had a p99 of 13 to 22 ms, on 9.9 to 11.2 cores. So the rows for `main` prove nothing.
+
+| Option | Scene | Append | From the start to the receipt | Server cores |
+|---|---|--:|--:|--:|
+| None | `light` | 5.5/8.3 | 1.9/3.7 | 3.7 |
+| | `many-clients` | 5.7/11.5 | 3.4/9.8 | 3.4 |
+| | `main` | 9.1/18.2 | 4.7/9.2 | 11.2 |
+| | 20,000 shards | 6.9/11.3 | 2.9/7.5 | 6.4 |
+| No coalescing on the engine's thread | `light` | 4.8/7.5 | 1.2/2.5 | 3.5 |
+| | `many-clients` | 5.3/11.8 | 3.0/11.4 | 3.4 |
+| | `main`, where an engine moved to its own thread | 10.2/19.6 | 4.9/10.9 | 14.3 |
+| The turn at three quarters | `main` | 8.1/13.2 | 3.8/7.8 | 9.8 |
+| The engine always on its own thread | `main` | 8.8/15.4 | 4.6/9.6 | 11.8 |
+
+The first two deserve more runs. Both keep other work from delaying acks and receipts.
