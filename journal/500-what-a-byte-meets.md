@@ -31,9 +31,9 @@ At 1 million, waking the log's threads takes 3% more, and the allocator about 7%
 | A segment is not compacted within 2 s of a trim that cut into it. | 4.6% at 2 million |
 | The cache evicts by age, and not from the largest stream, which had only 5 MB. | Reads from disk fell from 0.05 cores to nothing at 2 million |
 | TLS reuses its buffer for reading ahead. | Not measured alone |
-| Up to three unused segments of a fast log wait to be recycled, and it is sampled for compaction only when it is seven segments over `retain_bytes`. | Fresh and freed files, and samples, were 7.4% at 2 million. A small run afterwards freed no file and took no sample. |
-| The disk thread that last fell idle is woken first. | Not measured alone |
-| A posting of the index is written without branches. | Not measured alone. Encoding indexes was 1.4%. |
+| Up to three unused segments of a fast log wait to be recycled, and it is sampled for compaction only when it is seven segments over `retain_bytes`. | Fresh and freed files, and samples, were 7.4% at 2 million. At 1 million they fell from about 4% to 0.1. |
+| The disk thread that last fell idle is woken first. | None was seen. The copy was then 3.7%. |
+| A posting of the index is written without branches. | 0.1%, which is within the noise |
 
 The first has another benefit. A record that is damaged in memory now fails its sum on the disk and at the next node, where it used to be given a new one.
 
@@ -49,6 +49,8 @@ Runs alternated on one machine, and measured 6 s. The base is a9c94f46, and the 
 | 2 million | 17.7; 118 | 17.2; 81 |
 
 Runs of one program differ by up to 7%, so the profile is better evidence than these totals.
+
+With the engine's and the client's changes too, at 500,000 a second, TLS took 7.46 cores against 8.34. On another host ext4 took 6.72, with a p99 of 122 ms; the base had taken 7.36, with 48. Each is one run.
 
 ## What gained nothing, or was not built
 

@@ -22,6 +22,6 @@ These ran side by side on too few cores, with entries of 2 KB and no reserve. Ea
 
 In `main` the last took 9.67 cores against 9.61, and jemalloc took 10.4. Our wrong guesses were the table of receipts, and records that pinned other lanes' messages.
 
-In runs of 15 s, the largest node fell from 946 and 986 MiB to 874 and 885 in `main`, and from 1,330 to 825 at twice its rate. The run of ten minutes has not been repeated.
+In runs of 15 s, the largest node fell from 946 and 986 MiB to 874 and 885 in `main`, and from 1,330 to 825 at twice its rate. In three minutes of `main` it took 1,283 MiB after 40 s, and then stayed under 1,345. Each region had one node at 930, and that difference was not traced. The run of ten minutes has not been repeated.
 
 **The test.** `memory_that_records_of_one_size_have_left_is_used_for_those_of_the_next`. Its pattern spreads over 891 MiB with large pages, and 260 without.
