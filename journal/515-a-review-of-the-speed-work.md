@@ -37,7 +37,7 @@ No test's limit or seed was loosened.
 | Five tests of open bugs | They must now pass. | Their bodies are unchanged. |
 | `pacing.rs` | The jitter's period is a parameter. | The old scripts have the same 20 ms. |
 | Two new scripts in `new_regions.rs` | The new region meets the third region first. | Stricter. |
-| `nor_is_it_if_the_segment_is_old`, which is new | It failed at first, and was given larger records. | It replaces no earlier test. |
+| `nor_is_it_if_the_segment_is_old`, which is new | It failed at first. It was given larger records and segments, and now forbids packs, not all compaction work. | Weaker than its first form. The older test beside it is unchanged. |
 | `tails_join_though_their_own_reads_are_slow`, which is new | Its mutant was deleted. | **It passes without its fix,** as [BUG-2761](bug-2761-many-new-tails-kept-dropping-out.md) says. |
 
 ## Doubts
