@@ -7,29 +7,28 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 | Part | Left |
 |---|---|
-| Losses and wrong answers | BUG-2651, and the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** the last audit and review found a loss and two duplicates there (BUG-2601, 2606, 2660). |
+| Losses and wrong answers | None is known, but see the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** audits and reviews have found two losses and two duplicates there (BUG-2601, 2606, 2660, 2710). |
 | Formats | No test raises the peer version alone. |
 | Layout | `NodeContext` has 12 fields only because three of them are groups. The pure part of groups is still in `client/src/machine`. |
-| Data path | [Most targets](#missed-targets). One request for all lanes, touching copies once, fair queues by shard, a cheaper tick and deleting the idle mode are not built. |
-| Links and placement | BUG-2041 on busy links, BUG-1020 and `kill-at-peak`. Frames have no priorities, by decision. |
-| Shipping | The catch-up targets, BUG-395, 1121 and 1122, and the regressions BUG-2042 and 2182. The ring of copies runs only one way. |
-| Readers | BUG-384, pages off the engine, and most targets. Five minutes at 5,000 polls a second and the sweeps have not run. |
-| Kafka | CPU with large batches, one partition, one waiting producer and replays. p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
+| Data path | [Most targets](#missed-targets). Most of the cost is paid for each record on nine nodes, and cutting it needs a new stored format ([495](495-the-cost-that-does-not-follow-the-bytes.md)). One request for all lanes and fair queues by shard ([493](493-the-cost-of-the-sdk-and-the-generator.md)), and one thread for copies ([500](500-what-a-byte-meets.md)), are not built. The idle mode stays, since deleting it raised idle CPU by half. |
+| Links and placement | `kill-at-peak`. A drain on busy links is at the edge of its 50 ms, and rebuilding a dead node can probably still delay remote entries. Frames have no priorities, by decision. |
+| Shipping | The catch-up targets, BUG-1121 and 1122, and the regression BUG-2042. The ring of copies runs only one way. |
+| Readers | BUG-384, and the targets for 5,000 polls and for narrow tails. Pages are still found on the engine, which is an eighth of a poll's cost ([510](510-what-a-poll-costs.md)). New tails read every stream before they join. |
+| Kafka | CPU with large batches, one partition, one waiting producer and replays. A commit of 500 partitions costs 50 times Kafka's CPU ([486](486-finding-an-offset-in-a-few-counts.md)). p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
 | Groups and topics | Large HTTP reads, updates from Python's threads, and forming a group of 256 processes ([411](411-the-speed-of-http-and-groups.md)) |
 | Operations | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
 | Separate machines | [They hold 2 million a second, and not 3](470-the-full-load-on-separate-machines.md). The hot spot, the catch-up and scaling to 24 servers are missed. No node has returned from a power loss there. |
 | The manual | It has about 38,000 words, and the aim was 35,000. |
-| Planted bugs | All of them apply. Those that were only moved to follow their code have not been run since. |
+| Planted bugs | All of them apply. Of 123 that were moved to follow their code, 14 have run since. Twelve were caught. The named tests of 104 and 1254 passed, and the other scripts did not finish. |
 
 These are built and not in use. Each commit is in the history, and its changes are not in the tree.
 
 | Commit | What it has | Why not |
 |---|---|---|
 | 53dc976a, cf7d85ce | Ticks on the turn; a larger least window for atomic appends | The first fails four scripts, and the second is unmeasured. |
-| eb91b844 | Pausing a token that floods a node (BUG-384) | It gained nothing. |
-| a2cf513a | A second fix of BUG-2182 | Untested. The first broke two scripts. |
+| eb91b844, 66d79379 | Pausing a token that floods a node, or charging it more (BUG-384) | They gained nothing, and the second could slow honest readers. |
 | 1b44c1b0 | A pacer that subtracts the foreground | It fails four scripts. |
-| 54eeebd3 | A fix of BUG-1020 | It breaks two tests. |
+| 7a1006cc | A Kafka broker that gathers its own runs | It gained nothing at a light load, and was not timed at others. |
 
 A redesign must keep these:
 
@@ -68,25 +67,26 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
-- After a record is refused for good, librdkafka renumbers its batches, so one whose answer was lost can be stored twice (BUG-2606).
-- By reading, a Kafka client with batches in flight to two brokers can reorder its first batches after a topic is created again, after a restore, or once a lane has forgotten it.
-- By reading, a named writer's number that stays unanswered while its topic is deleted and created again can be called committed.
-- **Two of 16,000 new seeds fail, and have no script.** In 85046585, a healthy region refuses an append as if it had no data.
-  In 85048043, replacing every disk leaves lanes short of a replica.
+- After a record is refused for good, librdkafka renumbers its batches, so one whose answer was lost can be stored twice (BUG-2606). Kafka 4.4 stores the same duplicate: see `test_renumbering.py`.
+- If a retired origin's survivors have each trimmed other shards of one record, a new region takes over one of those trims. Its readers are told (BUG-2651).
+- A Kafka producer that runs through a raise can put a key on its old shard, and a per-key group can then get it out of order (BUG-2601). Kafka's consumers keep no order between a key's old and new partition.
+- Founding a new region before the old ones have restarted still stalls them. Only the recipe's order prevents that (BUG-2605).
+- **Two new seeds failed, and have no script.** In 87000473, at a9c94f46, a nearly full disk waited for its bucket, so a heal was late.
+  In 87103163, at f759d8a1, a region regained records from another's half-trimmed bundle, after a third had accepted their loss. That one asks again only after five minutes, and the check of O14 does not wait.
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
-- Under overload, compaction falls behind: disks grew to 32 GB where 13 were expected.
-- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` fails under salt 1, and BUG-1020's script under salts 1 and 2.
+- In `full-load`, disks grew to 27 GB where 13 were expected. Other regions had probably yet to admit that log (BUG-2740).
+- `cargo install --git` does not read `.cargo/config.toml`, so it needs the allocator's flag in its command (BUG-2741).
+- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` failed under 2 of 12 salts, for a reason that was not traced (BUG-2722).
 - Balancing by bytes underweighs a head's CPU, so a node that returns at the peak may not relieve the busiest. On separate machines, sources turned to a third region and back every 10 s.
 - After seconds of congestion, single atomic appends have waited 5 to 18 s, far longer than plain ones ([352](352-three-servers-a-site.md)).
 - Compacting entries that compress takes up to twice the CPU of appending them, from 20 s on. Short scenes and random payloads leave that out.
 - A raise cannot be undone, and does not warn that tags other than keys are in use. It then refuses sound ones too, such as `account-17` with the key `17`. Raises that a region has not heard of can take a group past 2,048 shards, and nobody can then join it.
-- A Kafka producer that runs through a raise can put a key on its old shard, and a per-key group can then get it out of order (BUG-2601). Kafka's consumers keep no order between a key's old and new partition.
 - A broker that wakes from a pause takes its groups back for 100 ms. The console does not list Kafka's groups.
 - A busy node that is only throttled is not ejected. While a member's link is full, a cut between two members is found 2 s later. `many-nodes` has six changes of head in its first seconds, probably from balancing.
 - An object from before BUG-2320's fix keeps an idle stream's last entries until the next append. A restore does not use a partial copy ([421](421-partial-copies.md)). A bucket that lags by over 3 s still lets a catch-up fill a disk.
 - A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair. A batch's key and a single append's key are not repeats of each other.
 - Until a client hears of a deletion, entries that share a batch with that topic's get a retryable refusal, and later ones can pass them.
-- In S3, the loss of one stream's newest object alone takes 200 s to notice, and that of its oldest 40 minutes. Those were 5 s and a minute. Scripts show that nothing is evicted on their word meanwhile.
+- In S3, the loss of one stream's newest or oldest object alone takes 200 s to notice. Those were 5 s and a minute, which [cost too much](505-what-a-bucket-can-notice-for-its-price.md). Scripts show that nothing is evicted on their word meanwhile.
 - By arithmetic, the scrub takes a region past $10 a month idle at about 400,000 objects, and past $100 under a light load at 4 million. Each move of a lane costs a few dozen requests. The cost with retention is unmeasured.
 - What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
@@ -119,7 +119,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 ## Doubts
 
 - About one seed in 1,000 has found a new bug in the rebuilt code (BUG-2190, 2400, 2506, 2507). Any change of timing gives CI's seeds new schedules.
-- `paused-polls` did not recover from its pause once, on a host that withheld two cores. A poll's p99 was still 13 s.
+- BUG-395 and 397 were closed because they no longer show, and their causes were never traced.
 - Seed 82000921 has a late heal that has not been traced. In one audit on a saturated machine, local appends waited 4 s in a one-way split (journal 263).
 - These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361).
   A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).
@@ -149,9 +149,9 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
-- No test fails for BUG-303, 305, 307, 395, 397, 1121, 2605 and 2651. BUG-2505 and 2506 have only seeds.
-- The fixes of BUG-2506, 2507 and 2651 have had no review. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
-- Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
+- No test fails for BUG-303, 305 and 307, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
+- The fixes of BUG-2506 and 2507 have had no review, and those from BUG-2651 on [only a reading](515-a-review-of-the-speed-work.md). The balancer's new rules have not run on separate machines. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
+- Since the review in journal 351, one script became an expected failure (BUG-2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
 - The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. The fixes of BUG-2380 to 2382 have had only a reading, and those of 2340, 2341 and 2360 none.
 - `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. It has passed since the fix of BUG-2321.
