@@ -8,7 +8,7 @@
 
 ## The options
 
-Each row is one run of 4 s on a quiet 32-core machine, by `x.py` in be69144c. Times are p50/p99 in ms.
+Each row is one run of 4 s on a quiet 32-core machine, by `x.py` in e49c42b6. Times are p50/p99 in ms.
 
 | An atomic append is sent | Flat out, millions | Append | Atomic | Four nodes offered 6 million | Atomic share there |
 |---|--:|--:|--:|--:|--:|

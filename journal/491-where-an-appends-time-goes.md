@@ -4,7 +4,7 @@
 
 ## The problem
 
-Append p99 was 14 ms in `main` and in `many-clients`. A receipt says how long its batch waited at the node, so a client can split the time. be69144c has the probes, the options and the script `x.py`.
+Append p99 was 14 ms in `main` and in `many-clients`. A receipt says how long its batch waited at the node, so a client can split the time. e49c42b6 has the probes, the options and the script `x.py`.
 Each row is one run of 4 s on a quiet 32-core machine. Times are p50/p99 in ms. Gathering is that of a batch's first entry, and the mean entry waits half as long.
 
 | Scene and option | Append | Gathering | Of that, a late timer | At the node, before the start | From the start to the receipt | Server cores |
@@ -36,7 +36,7 @@ Our wrong guess was that timers of whole milliseconds made many of a busy client
 
 ## Trials in the node, not adopted
 
-3f13118d has these, with one run each. The host varied: plain `main` had a p99 of 13 to 22 ms, on 9.9 to 11.2 cores. So the rows for `main` prove nothing.
+0011b598 has these, with one run each. The host varied: plain `main` had a p99 of 13 to 22 ms, on 9.9 to 11.2 cores. So the rows for `main` prove nothing.
 
 | Option | Scene | Append | From the start to the receipt | Server cores |
 |---|---|--:|--:|--:|
