@@ -45,7 +45,7 @@ async fn run(shared: &Arc<Shared>, dialer: Option<&Arc<Dialer>>) {
     }
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let mut timer_at = Time::default();
-    let is_precise = shared.with(|state, _| state.machine.tuning().has_precise_timer);
+    let is_precise = shared.with(|state, _| state.machine.tuning().has_precise_timer) || crate::knob!("KP", 0) == 1;
     let mut alarm = is_precise.then(Alarm::new).and_then(Result::ok);
     loop {
         let mut new_nodes = Vec::new();

@@ -32,6 +32,7 @@ pub struct Cadence {
     next: Time,
     /// The anchor began as a guess at this time, so batches from before it were not planned.
     began: Time,
+ streak: u32,
 }
 
 impl Cadence {
@@ -39,11 +40,12 @@ impl Cadence {
     pub fn record(&mut self, now: Time, sent: Time, BatchTiming { waited_us, length_us }: BatchTiming) {
         let [waited, length] = [waited_us, length_us].map(|us| Duration::from_micros(us.into()));
         let (margin, is_known) =
-            (length / MARGIN_FRACTION, now < self.trusted_until && length == self.period);
+            (length / crate::knob!("KM", MARGIN_FRACTION), now < self.trusted_until && length == self.period);
         // Had it been sent at this time, it would have come just as a group commit began.
         let last_chance = sent + (waited + length);
         self.trusted_until = now + TRUSTED_INTERVALS * length;
-        if !is_known {
+        self.streak = if is_known { self.streak.saturating_add(1) } else { 0 };
+        if self.streak <= crate::knob!("KS", 0) {
             (self.anchor, self.period, self.began) = (before(last_chance, 2 * margin), length, now);
             return;
         }
@@ -55,9 +57,9 @@ impl Cadence {
         }
         let too_late_by = self.until_planned(before(last_chance, delay + margin));
         self.anchor = if too_late_by < length / 2 {
-            before(self.anchor + length, too_late_by / EARLIER_FRACTION)
+            before(self.anchor + length, too_late_by / crate::knob!("KE", EARLIER_FRACTION))
         } else {
-            self.anchor + (length - too_late_by) / LATER_FRACTION
+            self.anchor + (length - too_late_by) / crate::knob!("KL", LATER_FRACTION)
         };
     }
 
@@ -70,7 +72,7 @@ impl Cadence {
     /// When to send what has been waiting since `since`, if the node is batching.
     pub fn send_at(&mut self, since: Time) -> Option<Time> {
         if since > self.next {
-            if since >= self.trusted_until {
+            if since >= self.trusted_until || self.streak < crate::knob!("KS", 0) {
                 return None;
             }
             // The anchor wanders a little, and that must not give one interval two turns.

@@ -62,7 +62,7 @@ impl Engine {
             tokio::select! {
                 biased;
                 () = self.shared.inbox.ready(self.server.wakes_for()) => {}
-                () = alarm.sleep_until(self.started + (self.server.wake_at() - Time::default())) => {}
+                () = alarm.sleep_until(self.started + (self.server.wake_at() - Time::default())) => { if self.shared.inbox.is_batching() { for _ in 0..({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KD").map_or(0, |v| v.parse().unwrap())); *K }) { tokio::task::yield_now().await; } } }
             }
             self.shared.inbox.take(&mut burst);
             self.handle_requests(&mut burst, round_began.time);

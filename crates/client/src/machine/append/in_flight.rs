@@ -80,7 +80,7 @@ pub struct InFlight {
     /// The front is always unanswered.
     sent: VecDeque<Option<SentBatch>>,
     in_flight: usize,
-    in_flight_bytes: usize,
+    pub in_flight_bytes: usize,
     congestion_window: CongestionWindow,
     pub waiting: VecDeque<Batch>,
     /// The serial of a named writer's failed batch. It is never confirmed, or the lane would take later batches past
@@ -93,6 +93,7 @@ pub struct InFlight {
     resends: u32,
     /// The head may have dropped one of those that were sent, so no answer puts the resend off.
     is_turned_away: bool,
+ pub newest: Time, pub released: Time, pub extra: usize,
 }
 
 impl InFlight {
@@ -111,7 +112,7 @@ impl InFlight {
             resend_at: Time::NEVER,
             latency: Duration::ZERO,
             resends: 0,
-            is_turned_away: false,
+            is_turned_away: false, newest: Time(0), released: Time(0), extra: 0,
         }
     }
 
@@ -137,7 +138,7 @@ impl InFlight {
         !(self.is_turned_away && self.sequence == Sequence::Batches)
             && (self.sent.len() as u64) < WRITER_WINDOW
             && self.in_flight < MAX_IN_FLIGHT
-            && self.congestion_window.has_room(self.cost_in_flight(), self.in_flight_bytes)
+            && self.congestion_window.has_room(if self.waiting.front().is_some_and(|it| it.deadline <= self.released) { 0 } else { self.cost_in_flight().saturating_sub(self.extra) }, self.in_flight_bytes)
     }
 
     fn cost_in_flight(&self) -> usize {
@@ -178,7 +179,7 @@ impl InFlight {
             }
             batch.placing.fence =
                 if let Redo::Never(_) = batch.redo { Some(Epoch(0)) } else { view.topics.placing };
-            self.in_flight_bytes += batch.bytes;
+            self.in_flight_bytes += batch.bytes; self.newest = batch.deadline;
             self.sent.push_back(Some(SentBatch { batch, after, once_at: Some(now) }));
             self.in_flight += 1;
             self.send(self.sent.len() - 1, head, view);

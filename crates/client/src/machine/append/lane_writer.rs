@@ -206,6 +206,7 @@ impl LaneWriter {
             self.batches.transmit(now, head, view);
             close_at = Time::NEVER;
         }
+        match crate::knob!("KA", 0) { 1 => self.atomics.released = self.batches.newest, n => self.atomics.extra = n as usize * self.batches.in_flight_bytes }
         let atomics_at = match head.and_then(|head| self.atomics_at(head, view)).filter(|at| *at > now) {
             Some(at) => at,
             None => {

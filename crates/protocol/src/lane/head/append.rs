@@ -412,7 +412,7 @@ impl WaitQueue {
         blocked_on: BlockedOn,
         pending: &PendingAppend,
     ) -> bool {
-        if !blocked_on.is_for_space() || now - pending.arrived < CONGESTION_SIGNAL_DELAY {
+        if !blocked_on.is_for_space() || now - pending.arrived < CONGESTION_SIGNAL_DELAY * ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KG").map_or(1, |v| v.parse().unwrap())); *K }) as u32 {
             return false;
         }
         let sequence = pending.append.id.sequence;

@@ -171,7 +171,7 @@ impl Pipeline {
     }
 
     pub fn has_room(&self, ctx: &NodeContext, unsent_bytes: usize) -> bool {
-        let max_bytes = window_scale(ctx.health.quickest_sync()) * MAX_WINDOW_BYTES;
+        let max_bytes = window_scale(ctx.health.quickest_sync()).max(({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KX").map_or(1, |v| v.parse().unwrap())); *K })) * MAX_WINDOW_BYTES;
         let share = if ctx.flow.scheduler.uncommitted_bytes < max_bytes { max_bytes } else { ASSURED_BYTES };
         let window_bytes = (self.window.bytes() as usize).clamp(MIN_WINDOW_BYTES, share);
         // A record that is larger than the window must not leave the link idle while it is synced.
