@@ -70,7 +70,7 @@ impl Bench {
                 parts.try_fold(first, |all, part| all.merge(part?))?
             }
         };
-        let figures = results.figures();
+        let figures = results.figures(); sennit::probe::dump();
         if self.json {
             figures.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         }

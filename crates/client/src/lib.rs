@@ -101,3 +101,4 @@ pub use writer::Writer;
 pub type Links = EpochVector;
 /// What [`Client::order`] takes.
 pub type Order = AdminCommand;
+pub mod probe;

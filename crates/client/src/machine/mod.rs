@@ -190,7 +190,8 @@ impl ClientCore {
                 if let Some(timing) = timing.filter(|_| !view.tuning.linger.is_zero())
                     && let Some(sent) = self.appends.sent_at(lane, id)
                 {
-                    view.cadences.entry(from).or_default().record(now, sent, timing);
+                    let w = Duration::from_micros(timing.waited_us.into()); crate::probe::rec(2, w); crate::probe::rec(3, (now - sent).saturating_sub(w));
+ view.cadences.entry(from).or_default().record(now, sent, timing);
                 }
                 self.appends.complete(now, Anchor { lane, position }, signature, id, receipt, view);
                 if let Receipt::Stamped(stamp) = receipt {

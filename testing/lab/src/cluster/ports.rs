@@ -14,7 +14,7 @@ use tokio::net::TcpSocket;
 use super::{ClusterError, eventually};
 
 /// Below the ports that most systems give to outgoing connections, which honour no lease.
-const USUAL_PORTS: Range<u16> = 10_000..32_000;
+const USUAL_PORTS: Range<u16> = 22_000..22_900;
 
 static SEARCHED: LazyLock<Range<u16>> = LazyLock::new(|| {
     ports_below(&fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default())

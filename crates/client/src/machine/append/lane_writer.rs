@@ -201,7 +201,7 @@ impl LaneWriter {
         let head = view.head(self.lane).filter(|_| view.has_pong && view.history.is_verified());
         self.batches.transmit(now, head, view);
         let mut close_at = self.close_at(head, view);
-        if now >= close_at {
+        if now >= close_at { crate::probe::rec(1, now - close_at); crate::probe::rec(0, now - self.open.as_ref().unwrap().opened);
             self.close_batch(&view.tuning);
             self.batches.transmit(now, head, view);
             close_at = Time::NEVER;
