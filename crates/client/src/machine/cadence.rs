@@ -46,7 +46,7 @@ impl Cadence {
     pub fn record(&mut self, now: Time, sent: Time, BatchTiming { waited_us, length_us }: BatchTiming) {
         let [waited, length] = [waited_us, length_us].map(|us| Duration::from_micros(us.into()));
         let (margin, is_known) =
-            (length / MARGIN_FRACTION, now < self.trusted_until && length == self.period);
+            (length / crate::knob!("KM", MARGIN_FRACTION), now < self.trusted_until && length == self.period);
         // Had it been sent at this time, it would have come just as a group commit began.
         let last_chance = sent + (waited + length);
         self.trusted_until = now + TRUSTED_INTERVALS * length;

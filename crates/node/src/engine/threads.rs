@@ -39,7 +39,7 @@ pub async fn run(mut engine: Engine, own_thread: mpsc::Sender<Loan>) -> Option<R
         if let Some(ending) = engine.run_for(THREAD_LOAD_INTERVAL, &mut alarm).await {
             return Some(ending);
         }
-        if load.take() <= MAX_SHARED_CORES {
+        if load.take() <= ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KO").map_or(8, |v| v.parse().unwrap())); *K }) as f64 / 10.0 {
             continue;
         }
         let Ok(permit) = own_thread.try_reserve() else { continue };
@@ -68,7 +68,7 @@ pub async fn serve_loans(mut loans: mpsc::Receiver<Loan>) {
         let ending = loop {
             let ending = engine.run_for(THREAD_LOAD_INTERVAL, &mut alarm).await;
             let both = load.take() + *network_load.borrow();
-            if ending.is_some() || both < MAX_SHARED_CORES {
+            if ending.is_some() || both < ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KO").map_or(8, |v| v.parse().unwrap())); *K }) as f64 / 10.0 {
                 break ending;
             }
         };

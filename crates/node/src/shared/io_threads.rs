@@ -97,7 +97,7 @@ impl IoThreads {
             specs.push(ThreadSpec { name, coalesces, commands });
             threads.len() - 1
         };
-        add("data", true);
+        add("data", ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KC").map_or(1, |v| v.parse().unwrap())); *K }) == 1);
         for _ in 1..count {
             add("clients", true);
         }
@@ -109,7 +109,7 @@ impl IoThreads {
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
+        let in_use = open.saturating_sub(({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KE").map_or(32, |v| v.parse().unwrap())); *K })).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
         let thread = (serial as usize).checked_rem(in_use).map_or(DATA, |place| self.clients.start + place);
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }

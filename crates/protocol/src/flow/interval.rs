@@ -190,7 +190,7 @@ impl Interval {
     }
 
     fn turn_at(&self) -> Time {
-        Time(self.ends.0.saturating_sub(self.length.as_nanos() as u64 / 2))
+        Time(self.ends.0.saturating_sub(self.length.as_nanos() as u64 / 8 * (8 - ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KT").map_or(4, |v| v.parse().unwrap())); *K }) as u64)))
     }
 
     fn nearest_start(&self, now: Time) -> Time {

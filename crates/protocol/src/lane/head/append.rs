@@ -231,7 +231,7 @@ impl Head {
         let bytes = match &append.body {
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
                 let run = append.body.run();
-                prefetch(batch);
+                if ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KF").map_or(1, |v| v.parse().unwrap())); *K }) == 1 { prefetch(batch); }
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
                     layout.check_entry(shard, data)?;
