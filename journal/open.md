@@ -72,7 +72,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - A Kafka producer that runs through a raise can put a key on its old shard, and a per-key group can then get it out of order (BUG-2601). Kafka's consumers keep no order between a key's old and new partition.
 - Founding a new region before the old ones have restarted still stalls them. Only the recipe's order prevents that (BUG-2605).
 - **Two new seeds failed, and have no script.** In 87000473, at a9c94f46, a nearly full disk waited for its bucket, so a heal was late.
-  In 87103163, at f759d8a1, a region regained records from another's half-trimmed bundle, after a third had accepted their loss. That one asks again only after five minutes, and the check of O14 does not wait.
+  In 87103163, at f759d8a1, a region regained records from another's half-trimmed bundle, after a third had accepted their loss. That one asks again only after five minutes, and the check of O14 does not wait. Given that time, the seed passes.
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
 - In `full-load`, disks grew to 27 GB where 13 were expected. Other regions had probably yet to admit that log (BUG-2740).
 - `cargo install --git` does not read `.cargo/config.toml`, so it needs the allocator's flag in its command (BUG-2741).
