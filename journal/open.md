@@ -148,6 +148,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 - [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
+- `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside` failed once, at a load average near 150. It then failed in 2 of 40 runs on a saturated disk, and in none of 120 on two cores. So a node was probably set aside for its slow syncs.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
 - No test fails for BUG-303, 305 and 307, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
 - The fixes of BUG-2506 and 2507 have had no review, and those from BUG-2651 on [only a reading](515-a-review-of-the-speed-work.md). The balancer's new rules have not run on separate machines. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
