@@ -88,6 +88,21 @@ class Drill(Trial, Mishaps):
         head = next(lane["head"] for lane in self.cluster.status()["epoch_lanes"] if lane["region"] == region)
         self.cluster.fault("restart", head, *options)
 
+    def introduce(self, new, old):
+        """The recipe for adding a region, up to its founding."""
+        shutil.copy(self.cluster.file, before := self.cluster.folder / "before.toml")
+        for node in [self.cluster.add_node(new) for _ in range(3)]:
+            self.cluster.start(node)
+        survivors = Cluster(self.cluster.folder)
+        survivors.file = before
+        for node in (node for node in self.cluster.nodes() if region_of(node) in old):
+            self.cluster.fault("stop", node)
+            self.cluster.fault("restart", node)
+            # An operator takes longer than the 5 s of lag that `status` allows.
+            time.sleep(3)
+            if (done := survivors.run("status", "--wait", 100, "--excuse-differing-files")).returncode != 0:
+                raise Stuck(f"not healthy after {node} was restarted:\n{done.stdout.decode()}")
+
     def new_region(self):
         """A ledger outgrows `retain_bytes`. A region is then added under load, as OPERATIONS.md says, and fails over while it copies."""
         old, new = ["east", "central"], "far"
@@ -109,18 +124,7 @@ class Drill(Trial, Mishaps):
             time.sleep(90)
 
             self.step("add_a_region")
-            shutil.copy(self.cluster.file, before := self.cluster.folder / "before.toml")
-            for node in [self.cluster.add_node(new) for _ in range(3)]:
-                self.cluster.start(node)
-            survivors = Cluster(self.cluster.folder)
-            survivors.file = before
-            for node in (node for node in self.cluster.nodes() if region_of(node) in old):
-                self.cluster.fault("stop", node)
-                self.cluster.fault("restart", node)
-                # An operator takes longer than the 5 s of lag that `status` allows.
-                time.sleep(3)
-                if (done := survivors.run("status", "--wait", 100, "--excuse-differing-files")).returncode != 0:
-                    raise Stuck(f"not healthy after {node} was restarted:\n{done.stdout.decode()}")
+            self.introduce(new, old)
             self.cluster.found("--region", new)
             self.until("a head", lambda: sum(bool(lane["head"]) for lane in self.cluster.status()["epoch_lanes"]) == len(REGIONS))
             self.restart_a_head(new)
@@ -135,6 +139,61 @@ class Drill(Trial, Mishaps):
                 self.read(region, "ledger")
                 load = lambda: (reader := self.client(region).session().load_snapshot("balances")) and reader.read_to_end().decode()
                 self.ask(f"the snapshot in {region}", load, "the state")
+
+    def join_after_trims(self):
+        self.join_beside_trims({"central": [0, LANES, 1], "far": [0, 2]}, keeper="east")
+
+    def join_after_a_retirement(self):
+        self.join_beside_trims({"central": [0, LANES, 1], "far": [0]}, keeper="far")
+
+    def join_beside_trims(self, trims, keeper):
+        """Other regions trim east's entries. A new one then joins while `keeper`, which has the most, is frozen, and is owed all that it has.
+
+        East is retired first, unless it is the keeper. The shards 0 and `LANES` share their records.
+        """
+        # A region ships trimmed entries until it has compacted them.
+        config = '[storage]\ncompact_after = "1s"\n'
+        self.cluster = Deployment(self.folder / "cluster", dict.fromkeys(REGIONS, 3), "--lanes", LANES, config=config)
+        books, old, new = [0, LANES, 1, 2, 3], sorted({keeper, *trims}), "south"
+        with self.cluster:
+            posters = self.post(["east"], books, rate=1000, size=1000)
+            self.pause(15)
+            self.stop(posters)
+            self.settle(REGIONS)
+            self.step("trim")
+            for region, shards in trims.items():
+                session = self.client(region).session()
+                with session.read(shards, start="end") as reader:
+                    session.trim(shards, reader.bookmark)
+            if "east" not in old:
+                self.step("retire_the_origin")
+                self.admin("retire", "east", "--yes")
+                self.kill_at_once(self.cluster.nodes("east"))
+            posters = self.post(old, books, rate=100)
+
+            self.step("add_a_region")
+            self.introduce(new, old)
+            self.step("freeze_the_keeper")
+            self.each("pause", self.cluster.nodes(keeper))
+            self.cluster.found("--region", new, "--yes")
+            self.pause(15)
+            self.restart_a_head(new)
+            self.pause(10)
+            self.each("resume", self.cluster.nodes(keeper))
+            self.stop(posters)
+            self.settle([*old, new])
+            for book in books:
+                if book in trims.get(keeper, []) and self.is_trimmed(new, book):
+                    self.read(new, book, owed_from=self.steps["add_a_region"])
+                else:
+                    self.read(new, book, start="beginning")
+
+    def is_trimmed(self, region, shard):
+        try:
+            list(self.client(region).session().read(shard))
+        except sennit.Trimmed:
+            return True
+        return False
 
     def retention_in_a_split(self):
         """Both sides of a split lengthen retentions, after the entries have outlived the old ones. Heads fail before the heal."""
@@ -274,4 +333,5 @@ class Drill(Trial, Mishaps):
                 self.read("east", book)
 
 
-DRILLS = ["new_region", "retention_in_a_split", "overrule_empty_disks", "overrule_old_disks", "many_writers", *MISHAPS]
+DRILLS = ["new_region", "join_after_trims", "join_after_a_retirement", "retention_in_a_split",
+          "overrule_empty_disks", "overrule_old_disks", "many_writers", *MISHAPS]
