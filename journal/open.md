@@ -62,6 +62,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
+| [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | Readers of evicted entries starved each other on a slow bucket |
 
 <!-- end -->
 

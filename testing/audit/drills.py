@@ -88,7 +88,7 @@ class Drill(Trial, Mishaps):
         head = next(lane["head"] for lane in self.cluster.status()["epoch_lanes"] if lane["region"] == region)
         self.cluster.fault("restart", head, *options)
 
-    def introduce(self, new, old):
+    def introduce(self, new: str, old: list[str]) -> None:
         """The recipe for adding a region, up to its founding."""
         shutil.copy(self.cluster.file, before := self.cluster.folder / "before.toml")
         for node in [self.cluster.add_node(new) for _ in range(3)]:
@@ -140,13 +140,13 @@ class Drill(Trial, Mishaps):
                 load = lambda: (reader := self.client(region).session().load_snapshot("balances")) and reader.read_to_end().decode()
                 self.ask(f"the snapshot in {region}", load, "the state")
 
-    def join_after_trims(self):
+    def join_after_trims(self) -> None:
         self.join_beside_trims({"central": [0, LANES, 1], "far": [0, 2]}, keeper="east")
 
-    def join_after_a_retirement(self):
+    def join_after_a_retirement(self) -> None:
         self.join_beside_trims({"central": [0, LANES, 1], "far": [0]}, keeper="far")
 
-    def join_beside_trims(self, trims, keeper):
+    def join_beside_trims(self, trims: dict[str, list[int]], keeper: str) -> None:
         """Other regions trim east's entries. A new one then joins while `keeper`, which has the most, is frozen, and is owed all that it has.
 
         East is retired first, unless it is the keeper. The shards 0 and `LANES` share their records.
@@ -188,7 +188,7 @@ class Drill(Trial, Mishaps):
                 else:
                     self.read(new, book, start="beginning")
 
-    def is_trimmed(self, region, shard):
+    def is_trimmed(self, region: str, shard: int) -> bool:
         try:
             list(self.client(region).session().read(shard))
         except sennit.Trimmed:
