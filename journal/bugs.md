@@ -297,6 +297,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2760](bug-2760-a-late-poll-grew-dearer.md) | medium | fixed | A poll that was four seconds behind grew dearer, and stayed behind |
 | [2761](bug-2761-many-new-tails-kept-dropping-out.md) | medium | fixed | Thousands of new cursors kept dropping out of their subscription |
 | [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | **open** | Readers of evicted entries starved each other on a slow bucket |
+| [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | **open** | A per-key group got effects before their causes |
 
 <!-- end -->
 

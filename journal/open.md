@@ -7,14 +7,14 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 | Part | Left |
 |---|---|
-| Losses and wrong answers | None is known, but see the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** audits and reviews have found two losses and two duplicates there (BUG-2601, 2606, 2660, 2710). |
+| Losses and wrong answers | **BUG-2781 comes first.** See also the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** audits and reviews have found two losses and two duplicates there (BUG-2601, 2606, 2660, 2710). |
 | Formats | No test raises the peer version alone. |
 | Layout | `NodeContext` has 12 fields only because three of them are groups. The pure part of groups is still in `client/src/machine`. |
 | Data path | [Most targets](#missed-targets). Most of the cost is paid for each record on nine nodes, and cutting it needs a new stored format ([495](495-the-cost-that-does-not-follow-the-bytes.md)). One request for all lanes and fair queues by shard ([493](493-the-cost-of-the-sdk-and-the-generator.md)), and one thread for copies ([500](500-what-a-byte-meets.md)), are not built. The idle mode stays, since deleting it raised idle CPU by half. |
 | Links and placement | `kill-at-peak`. A drain on busy links is at the edge of its 50 ms, and rebuilding a dead node can probably still delay remote entries. Frames have no priorities, by decision. |
 | Shipping | The catch-up targets, BUG-1121 and 1122, and the regression BUG-2042. The ring of copies runs only one way. |
 | Readers | BUG-384, and the targets for 5,000 polls and for narrow tails. Pages are still found on the engine, which is an eighth of a poll's cost ([510](510-what-a-poll-costs.md)). New tails read every stream before they join. |
-| Kafka | CPU with large batches, one partition, one waiting producer and replays. A commit of 500 partitions costs 50 times Kafka's CPU ([486](486-finding-an-offset-in-a-few-counts.md)). p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
+| Kafka | BUG-2780. CPU with large batches, one partition, one waiting producer and replays. A commit of 500 partitions costs 50 times Kafka's CPU ([486](486-finding-an-offset-in-a-few-counts.md)). p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
 | Groups and topics | Large HTTP reads, updates from Python's threads, and forming a group of 256 processes ([411](411-the-speed-of-http-and-groups.md)) |
 | Operations | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
 | Separate machines | [They hold 2 million a second, and not 3](470-the-full-load-on-separate-machines.md). The hot spot, the catch-up and scaling to 24 servers are missed. No node has returned from a power loss there. |
@@ -63,6 +63,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
 | [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | Readers of evicted entries starved each other on a slow bucket |
+| [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | A per-key group got effects before their causes |
 
 <!-- end -->
 
@@ -147,11 +148,12 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Not checked
 
-- [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
+- [The last audit](520-the-last-audit-of-0.5.0.md) left out several scenarios, upgrades under load, and Kafka's clients other than librdkafka. `overload`, `moves` and `settings` were late, and never had a quiet machine.
+- In [the audit before it](466-the-audit-of-kafka-and-power-cuts.md), on a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside` failed once, at a load average near 150. It then failed in 2 of 40 runs on a saturated disk, and in none of 120 on two cores. So a node was probably set aside for its slow syncs.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
-- No test fails for BUG-303, 305 and 307, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
+- No test fails for BUG-303, 305, 307, 2780 and 2781, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
 - The fixes of BUG-2506 and 2507 have had no review, and those from BUG-2651 on [only a reading](515-a-review-of-the-speed-work.md). The balancer's new rules have not run on separate machines. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, one script became an expected failure (BUG-2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
