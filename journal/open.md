@@ -110,9 +110,10 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Missed targets
 
-[Performance](../docs/PERFORMANCE.md) has each figure beside its target, and [461](461-the-figures-of-0.5.md) has the causes. Five of the 22 scenes pass.
+[Performance](../docs/PERFORMANCE.md) has each figure beside its target, and [461](461-the-figures-of-0.5.md) has the causes. Four of the 22 scenes pass.
 
-- **These are worse than in 0.4.0:** one region flat out takes 2.2 million a second, and took 3.3. The p99 is higher with 20,000 shards, with entries of 10 KB, and for a lone append.
+- **These are worse than in 0.4.0:** one region flat out takes 2.6 million a second, against 2.8. The p99 is higher on ext4, with entries of 10 KB, and for a lone append.
+- **These were worse in [the last series](525-the-last-figures-of-0.5.md) than in the one before:** `overload`, which now misses, and the p99 of ext4, `many-lanes` and five scenes of readers. They are single runs on another host, and were not traced.
 - On a busy machine, large HTTP reads get 25 to 60% of Rust's speed, Python's threads make 1,800 to 3,000 updates a second, and 256 processes form a group in 6.8 s. The targets are 50%, 5,000 and 3.
 - Atomic appends, at 2% of the load, double or triple local delivery.
 - A rebuild gets a quarter of the spare bandwidth, and a replay 6.6 million entries a second ([140](140-the-targets-for-history-measured.md)).
