@@ -25,7 +25,7 @@
 | The same, 0.4.0 | 2.799M | 6.83 | 40/1786 | 144.4 | 1851 |  | 2572 | 0 | 814 | 0 |  |
 | The same, 0.4.0 | 2.993M | 6.79 | 39/1466 | 142.3 | 1524 |  | 1933 | 0 | 850 | 0 |  |
 | 2 million | 2.007M | 16.72 | 37/109.1 | 228.4 | 294.9 | 712.7 | 489 | 0 | 817 | 0.3 |  |
-| The same, 0.4.0 | 1.95M | 20.48 | 120/1794 | 360.4 | 2556 | 3342 | 3916 | 0 | 1294 | 0.1 | Backlog 276.5 |
+| The same, 0.4.0 | 1.95M | 20.48 | 120/1794 | 360.4 | 2556 | 3342 | 3916 | 0 | 1294 | 0.1 | Backpressure 276.5 |
 | TLS | 500k | 8.21 | 7.2/10.75 | 25.34 | 23.04 | 147.5 | 43 | 0 | 682 | 0 |  |
 | The same, 0.4.0 | 500.3k | 15.63 | 7.5/13.18 | 29.31 | 26.37 | 141.3 | 55 | 0 | 652 | 0.7 |  |
 | ext4 | 499.3k | 6.07 | 9.8/75.78 | 159.7 | 166.9 | 514 | 237 | 0 | 933 | 0 |  |
@@ -36,7 +36,7 @@
 | The same, 0.4.0 | 20k | 18.68 | 2.5/5.535 | 11.01 | 11.13 | 110.6 | 20 | 0 | 659 | 0.1 |  |
 | Lone appends | 6 | 0.74 | 1.4/2.783 |  | 8.511 | 126.5 | 9 | 0 | 78 | 0 |  |
 | The same, 0.4.0 | 6 | 0.72 | 1.3/2.463 |  | 5.567 | 96.77 | 6 | 0 | 69 | 0 |  |
-| full-load | 2.256M | 20.21 | 2700/36.7k | 26.21k | 38.8k | 40.63k | 39846 | 0 | 952 | 0 | Backlog 33.82k. Some appends failed, after 37.22k |
+| full-load | 2.256M | 20.21 | 2700/36.7k | 26.21k | 38.8k | 40.63k | 39846 | 0 | 952 | 0 | Backpressure 33.82k. Some appends failed, after 37.22k |
 | trickle | 60 | 1.28 | 0.7/1.447 | 3.135 | 11.58 | 137.2 | 13 | 0 | 95 | 0 |  |
 | light | 30k | 3.46 | 5.4/8.191 | 22.4 | 20.09 | 140.3 | 36 | 0 | 470 | 0 |  |
 | many-lanes | 1M | 15.77 | 23/119.3 | 145.4 | 136.2 | 290.8 | 178 | 0 | 802 | 0 |  |
@@ -44,7 +44,7 @@
 | many-clients | 100k | 3.39 | 5.8/10.88 | 22.66 | 20.35 |  | 51 | 1 | 456 | 0 |  |
 | hot-shard | 1.1M | 9.78 | 7.3/12.61 | 31.49 | 29.05 | 227.3 | 77 | 3 | 803 | 0 | Hot 13.82, others 12.54 |
 | hot-shard-slow-disks | 765.6k | 2.38 | 45/112.1 | 204.8 | 299 |  | 414 | 1 | 621 | 0 | Hot 203.8, others 107.5 |
-| overload | 2.264M | 5.55 | 5100/14.94k | 14.81k | 16.12k |  | 18088 | 1 | 796 | 0 | Backlog 14.61k. At least 2.451M in the burst (a miss), then 8.703 |
+| overload | 2.264M | 5.55 | 5100/14.94k | 14.81k | 16.12k |  | 18088 | 1 | 796 | 0 | Backpressure 14.61k. At least 2.451M in the burst (a miss), then 8.703 |
 | kill-at-peak | 2M | 16.79 | 19/66.05 | 169 | 197.6 | 522.2 | 365 | 10 | 1039 | 0.1 | Third worst second: append 63.23, remote 464.9 |
 | catch-up | 288.3k | 6.68 | 6.2/9.599 | 23.04 | 20.86 | 20.32k | 54 | 2 | 927 | 0 | 3.687 s, flow 0.551 |
 | catch-up-long | 86.56k | 2.64 | 5.2/8.063 | 22.4 | 20.22 | 62.65k | 51 | 1 | 1053 | 0 | 2.8 s, flow 0.577 |
