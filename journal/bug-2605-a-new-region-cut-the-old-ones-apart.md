@@ -7,6 +7,7 @@
 **Cause.** The recipe founded the new region first. Once east had restarted, the new region heard of its topics and wrote entries, and east's later entries followed those. Central could not copy them until its own last node had restarted.
 The tests had passed because all of their restarts took less than the 5 s of lag that `status` allows.
 
-**Fix.** The recipe now founds the new region after the last restart. Nothing stops an operator from founding it earlier. The remedy is then to restart the remaining nodes without waiting for health.
+**Fix.** The recipe now founds the new region after the last restart. Since 2027-01-09, `admin found` refuses to go earlier, and names each running node whose cluster file lacks the region.
+A node that is down is not checked. If it returns with the old file, `status` names it.
 
 **Test.** The audit's drill `new_region` follows the new order, and waits 3 s after each restart.

@@ -359,11 +359,29 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
             let peers = clients.iter().zip(&reports).filter(|(client, _)| !is_retired(client));
             let first = first_settings(target, flags, peers.map(|(_, reports)| &reports[..]))?;
             let version = version_of_new_cluster(reports.iter().flatten().map(|(_, it)| it.as_ref()));
+            let is_founded = |client: &Client| answers(client).any(|it| it.controller.founded);
+            if let Some(last) = new.iter().rfind(|it| !is_founded(it)) {
+                let living = clients.iter().zip(&reports).filter(|(client, _)| !is_retired(client));
+                check_all_know_of(last, living.flat_map(|(_, reports)| reports))?;
+            }
+            let elders_of = |region: Origin| {
+                // A silent region may have been founded, if it was listed first.
+                let is_elder = |it: &&Client| {
+                    is_founded(it)
+                        || views_of(it.origin()).any(|view| view.met)
+                        || answers(it).next().is_none() && it.origin() < region
+                };
+                clients.iter().filter(is_elder).fold(0, |bits, it| bits | 1 << it.origin().0)
+            };
             let orders = new.into_iter().map(async |client| {
                 if let Some(version) = version {
                     client.order(AdminCommand::Finalize(version)).await?;
                 }
-                client.order(AdminCommand::Found).await?;
+                let order = match elders_of(client.origin()) {
+                    0 => AdminCommand::Found,
+                    elders => AdminCommand::Join { elders },
+                };
+                client.order(order).await?;
                 eprintln!("{} is founded", client.region_name(client.origin()));
                 let give = |present: &mut RegionSettings| {
                     if present.revision == 0 {
@@ -384,6 +402,23 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
         }
         tokio::time::sleep(POLL_EVERY).await;
     }
+}
+
+/// A node that does not know of a region cannot copy its entries, nor any other region's that follow them.
+fn check_all_know_of<'a>(
+    region: &Client,
+    nodes: impl Iterator<Item = &'a (NodeInfo, Option<Report>)>,
+) -> anyhow::Result<()> {
+    let is_unaware = |report: &Report| report.routes.origins <= region.origin().0;
+    let unaware = nodes.filter(|(_, report)| report.as_ref().is_some_and(is_unaware));
+    let unaware = Vec::from_iter(unaware.map(|(node, _)| node.name.as_str()));
+    ensure!(
+        unaware.is_empty(),
+        "{} is founded only once every running node knows of it; give {} the new cluster file and a restart",
+        region.region_name(region.origin()),
+        unaware.join(", ")
+    );
+    Ok(())
 }
 
 /// A new cluster has no upgrade to roll back, so it begins at the newest version that all of its nodes speak. There is

@@ -35,6 +35,8 @@ pub struct Report {
     pub totals: Totals,
     /// Whether nothing expires until an operator confirms the settings. Only the epoch lane's head is sure to know.
     pub is_retention_suspended: bool,
+    /// Whether the region is new, and has yet to catch up on the others' topics and writers' names. The same head knows.
+    pub is_joining: bool,
 }
 
 impl Report {

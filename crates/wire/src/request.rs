@@ -386,6 +386,9 @@ pub enum AdminCommand {
     StopAppends,
     /// Lets a region whose disks were copied or moved write to the bucket that they name. It is part of `mark-bucket`.
     AdoptBucket,
+    /// [`Self::Found`], for a region that is added to a cluster. `elders` has bit N set if origin N was founded earlier.
+    /// The region serves no topic and no writer's name until it knows what those regions knew.
+    Join { elders: u16 },
 }
 
 /// Where a region's lanes are.

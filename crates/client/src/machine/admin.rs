@@ -102,7 +102,9 @@ impl RunAdminCommand {
             }
             AdminCommand::Exclude(node) => controller.excluded.contains(&node),
             // Until a lane has committed a record, a power cut could undo the founding.
-            AdminCommand::Found => report.replicas.iter().any(|replica| replica.tip.position.index > 0),
+            AdminCommand::Found | AdminCommand::Join { .. } => {
+                report.replicas.iter().any(|replica| replica.tip.position.index > 0)
+            }
             AdminCommand::Finalize(version) => report.version >= version,
             AdminCommand::AcceptLoss(loss) => {
                 let mut in_bucket = report.bucket.accepted.iter();

@@ -229,6 +229,12 @@ impl<'a> RegionReports<'a> {
                 self.name
             ));
         }
+        if self.epoch_lanes_head().is_some_and(|head| head.is_joining) {
+            problems.push(format!(
+                "{} is new, and serves no topics, groups or named writers until it has copied every older region's log",
+                self.name
+            ));
+        }
         if controller.is_retiring {
             problems.push(format!(
                 "{0} is being retired, and takes no appends; to finish that, run `sennit admin retire {0} --yes`",

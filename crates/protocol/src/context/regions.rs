@@ -364,6 +364,11 @@ impl RemoteRegions {
         reachable.map(|(_, admitted)| admitted[ctx.setup.origin]).min().unwrap_or(Epoch(u64::MAX))
     }
 
+    /// The newest epoch of the origin that some living region is known to have admitted.
+    pub fn admitted_by_any(ctx: &NodeContext, origin: Origin) -> Epoch {
+        Self::survivors(ctx).map(|(_, admitted)| admitted[origin]).max().unwrap_or_default()
+    }
+
     pub fn admitted_here(ctx: &NodeContext) -> EpochVector {
         admitted_by(ctx, ctx.setup.origin)
     }

@@ -67,6 +67,8 @@ impl Bootstrap {
 #[derive(Default)]
 pub(super) struct PendingCommands {
     found: bool,
+    /// As in [`AdminCommand::Join`].
+    elders: u16,
     forgotten: BTreeSet<NodeId>,
     excluded: BTreeSet<NodeId>,
 }
@@ -75,6 +77,7 @@ impl PendingCommands {
     pub fn add(&mut self, command: AdminCommand) {
         match command {
             AdminCommand::Found => self.found = true,
+            AdminCommand::Join { elders } => (self.found, self.elders) = (true, elders),
             AdminCommand::Forget(node) => _ = self.forgotten.insert(node),
             AdminCommand::Exclude(node) => _ = self.excluded.insert(node),
             AdminCommand::Enlist(node) => _ = self.excluded.remove(&node),
@@ -226,6 +229,7 @@ impl Controller {
             reached!("a region was founded");
             tracing::info!("founding the region");
             map.region_uuids.0[ctx.setup.origin] = RegionUuid(ctx.random.u64(1..));
+            map.elders = self.pending.elders;
             // Otherwise a disk from an earlier founding would take this one for its ancestor, or its descendant.
             if bootstrap.timeline.committed == ControllerEpoch::default() {
                 ancestry = Ancestry::without_ancestors(self.promised);

@@ -82,6 +82,10 @@ impl Region {
         else {
             return ctx.respond(from, retry);
         };
+        let is_about_settings = matches!(request, Request::SetSettings { .. } | Request::MarkBucket { .. });
+        if head.draft().state.catalogue.is_joining(ctx) && !is_about_settings {
+            return ctx.respond(from, retry);
+        }
         match carry_out(ctx, head, from, principal, request) {
             Some(answer) => head.builder().on_commit_for_region(answer),
             None => ctx.respond(from, retry),
@@ -106,6 +110,7 @@ impl Region {
                 region.deletions.handle_answer(ctx, &log.state.catalogue, lane, shards)
             }
             HeadMessage::TopicQuery(lane, topic) => send_shard_counts(ctx, log, lane, topic..=topic),
+            HeadMessage::ShardQuery { .. } if log.state.catalogue.is_joining(ctx) => {}
             HeadMessage::ShardQuery { region, lane, shard, asked } => {
                 let listing = shard.topic().and_then(|topic| head.draft().state.catalogue.topics.get(&topic));
                 // A deposed head may lack the newest topics, so a denial waits for a commit.
@@ -307,7 +312,7 @@ fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl Ra
         .catalogue
         .topics
         .range(topics)
-        .filter(|(_, it)| !it.definition.is_being_raised_in(ctx.setup.origin));
+        .filter(|(_, it)| log.state.catalogue.may_announce(ctx, &it.definition));
     let counts: Vec<_> = topics.map(|(topic, it)| (*topic, ShardCount::of(&it.definition).0)).collect();
     if !counts.is_empty() {
         ctx.send_to_head(to, HeadMessage::ShardCounts(counts));

@@ -304,7 +304,9 @@ impl Server {
             }
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.setup.layout.epoch_lane();
-                let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {
+                let can_answer =
+                    |it: &&Replica| it.serves_reads() && !it.log().state.catalogue.is_joining(ctx);
+                let response = match self.replicas.last().filter(can_answer) {
                     Some(it) => it.log().state.catalogue.answer(
                         ctx,
                         id,

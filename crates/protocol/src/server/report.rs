@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use sennit_storage::Store;
 use sennit_wire::{DiskReport, Epoch, Index, Lane, PEER_VERSION, ReplicaReport, Report, Stream};
 
-use super::{Lifecycle, Server};
+use super::{Lifecycle, Server, epoch_lane};
 use crate::context::{RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::lane::replica::Replica;
@@ -136,6 +136,7 @@ impl Server {
                 .replicas
                 .last()
                 .is_some_and(|it| it.log().state.retention.is_suspended()),
+            is_joining: epoch_lane(&self.replicas).log().state.catalogue.is_joining(ctx),
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {

@@ -106,7 +106,8 @@ impl GapFiller {
             let of_topics = state.shard_counts.shards().filter(|shard| layout.lane_of(*shard) == lane);
             Vec::from_iter(layout.shards_of(lane).chain(of_topics).map(|shard| (shard, end.clock)))
         };
-        let mut definitions = Some(state.catalogue.topics.values().map(|it| it.definition.to_bytes()));
+        let definitions = state.catalogue.topics.values().map(|it| it.definition.to_bytes());
+        let mut catalogue = Some(definitions.chain(state.name_owners.entries()));
         let gap_record = |first: Index| {
             let (last, mut marks) =
                 (loss.last.min(first + MAX_BUNDLED_RECORDS as u64 - 1), ChunksBuilder::default());
@@ -116,8 +117,8 @@ impl GapFiller {
             let opening =
                 Stamp::new(Epoch(before.clock.epoch().0 + 1), 0, loss.stream.lane, loss.stream.origin);
             marks.add_lost_admissions(opening.min(end.clock), end.deps, *loss);
-            for definition in definitions.take().into_iter().flatten() {
-                marks.add(Shard::CATALOGUE, end.clock, None, definition);
+            for entry in catalogue.take().into_iter().flatten() {
+                marks.add(Shard::CATALOGUE, end.clock, None, entry);
             }
             let empty =
                 (first..last).map(|index| Record::build(header(index), &[], &mut ChunksBuilder::default()));

@@ -14,6 +14,9 @@ pub(crate) struct Catalogue {
     pub logged_for: u8,
     /// How many topics each token has created in this region.
     pub created_by: BTreeMap<Principal, u32>,
+    /// The region was added to a cluster, and has caught up with what the older regions knew (K5).
+    #[wire(since = 7)]
+    pub has_joined: bool,
 }
 
 impl Catalogue {
@@ -48,6 +51,7 @@ impl Catalogue {
             CatalogueChange::Recreated(id, fence) => {
                 self.topics.entry(id).and_modify(|topic| topic.recreated_in = fence);
             }
+            CatalogueChange::Joined => self.has_joined = true,
             CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
             CatalogueChange::CreatedBy(principal) => *self.created_by.entry(principal).or_default() += 1,
         }
@@ -111,7 +115,12 @@ impl Catalogue {
             }
         };
         let topics = self.topics.iter().map(|(id, topic)| (*id, restored(topic)));
-        Self { topics: topics.collect(), logged_for: regions, created_by: self.created_by.clone() }
+        Self {
+            topics: topics.collect(),
+            logged_for: regions,
+            created_by: self.created_by.clone(),
+            has_joined: true,
+        }
     }
 }
 
@@ -250,6 +259,8 @@ pub(crate) enum CatalogueChange {
     KeyModuli(TopicId, BTreeMap<Origin, u32>),
     #[wire(tag = 4, since = 6)]
     Recreated(TopicId, Epoch),
+    #[wire(tag = 5, since = 7)]
+    Joined,
 }
 
 /// A topic's count of shards, whose top bit is set once it is deleted. So the number only rises.

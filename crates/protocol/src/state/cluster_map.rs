@@ -245,6 +245,9 @@ pub(crate) struct ClusterMap {
     /// The buckets that the region had when its disks were copied or moved. They may be the original's (O17).
     #[wire(since = 6)]
     pub inherited_buckets: BTreeSet<String>,
+    /// One bit for each origin that was founded before this region (K5).
+    #[wire(since = 7)]
+    pub elders: u16,
 }
 
 /// Who decided to go on without a node.

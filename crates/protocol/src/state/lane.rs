@@ -172,6 +172,12 @@ pub(crate) enum Change {
     /// The lane was overruled, and may have lost what it knew of any named writer.
     #[wire(tag = 53)]
     DoubtWriters { now_ms: u64 },
+    /// Any name may have an owner that the epoch lane has not heard of.
+    #[wire(tag = 54, since = 7)]
+    DoubtNames,
+    /// Every name's owners have been logged for so many regions.
+    #[wire(tag = 55, since = 7)]
+    NamesLoggedFor(u8),
 }
 
 impl Change {
@@ -211,6 +217,12 @@ impl LaneState {
         Ok(())
     }
 
+    /// In the epoch lane: for how many regions it has logged its topics, and its names' owners, if it has any.
+    pub fn logged_for(&self) -> impl Iterator<Item = u8> + use<> {
+        let topics = (!self.catalogue.topics.is_empty()).then_some(self.catalogue.logged_for);
+        topics.into_iter().chain((!self.name_owners.is_blank()).then_some(self.name_owners.logged_for))
+    }
+
     pub fn apply(&mut self, change: Change, tuning: &Tuning) {
         match change {
             Change::RecordOutcome(outcome) => self.dedup.record(&outcome, tuning.remembered as usize),
@@ -218,6 +230,8 @@ impl LaneState {
             Change::NewName(name) => self.numberings.add_name(name),
             Change::Numbering(name, numbering) => self.numberings.record(name, &numbering, &mut self.dedup),
             Change::NameClaim(origin, claim) => self.name_owners.record(origin, *claim),
+            Change::DoubtNames => self.name_owners.is_incomplete = true,
+            Change::NamesLoggedFor(regions) => self.name_owners.logged_for = regions,
             Change::DoubtWriters { now_ms } => {
                 self.numberings.overruled_ms = now_ms.max(self.numberings.overruled_ms + 1);
                 self.name_owners = NameOwners::restored(Some(&self.name_owners));

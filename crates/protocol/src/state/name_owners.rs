@@ -1,5 +1,6 @@
 //! Who has claimed each named writer's name, in any region and through restores (D8). [`crate::region::epoch`] logs the claims.
 
+use bytes::Bytes;
 use sennit_wire::{Origin, Principal, ShardRanges, Wire};
 
 use super::catalogue::bit;
@@ -10,7 +11,41 @@ pub(crate) struct NameOwners {
     /// By the name's hash.
     names: PagedMap<u64, Vec<LoggedClaim>>,
     /// The cluster was restored from a backup that lists no owners, or the lane was overruled. So any name may have been used.
+    /// A region that joins inherits this.
     pub is_incomplete: bool,
+    /// How many regions the cluster had when this one last logged all of the above.
+    #[wire(since = 7)]
+    pub logged_for: u8,
+}
+
+/// An entry of the catalogue that is about names.
+#[derive(Debug)]
+pub(crate) enum NameEntry {
+    Claim(NameClaim),
+    /// Its region's owners [are incomplete](NameOwners::is_incomplete).
+    Incomplete,
+}
+
+impl NameEntry {
+    /// A topic's definition begins with its length, which is never zero.
+    const PREFIX: &[u8] = &[0];
+
+    /// None for a topic's definition.
+    pub fn parse(entry: &[u8]) -> Option<Self> {
+        Some(match entry.strip_prefix(Self::PREFIX)? {
+            [] => Self::Incomplete,
+            claim => {
+                Self::Claim(Wire::from_bytes(claim.to_vec().into()).expect("only valid claims are logged"))
+            }
+        })
+    }
+
+    pub fn to_entry(&self) -> Bytes {
+        match self {
+            Self::Claim(claim) => [Self::PREFIX, &claim.to_bytes()].concat().into(),
+            Self::Incomplete => Self::PREFIX.into(),
+        }
+    }
 }
 
 /// One token's claim to a name, in one region.
@@ -53,6 +88,20 @@ impl NameClaim {
 }
 
 impl NameOwners {
+    /// Whether it has nothing to tell another region.
+    pub fn is_blank(&self) -> bool {
+        self.names.len() == 0 && !self.is_incomplete
+    }
+
+    /// The entries of the catalogue that tell another region all of it.
+    pub fn entries(&self) -> Vec<Bytes> {
+        let mut names = Vec::from_iter(self.names.survey(|_| (), |_| ()).into_iter().map(|(name, ..)| name));
+        names.sort_unstable();
+        let claims = names.iter().filter_map(|name| self.names.get(name)).flat_map(|all| all.to_vec());
+        let entries = claims.map(|it| NameEntry::Claim(it.claim));
+        entries.chain(self.is_incomplete.then_some(NameEntry::Incomplete)).map(|it| it.to_entry()).collect()
+    }
+
     /// The claims that compete with this one, its claimant's own among them.
     pub fn competing_with(&self, claim: &NameClaim) -> Vec<LoggedClaim> {
         let competes =
@@ -83,6 +132,6 @@ impl NameOwners {
             all.iter_mut().for_each(|it| it.claim.is_restored = true);
             true
         });
-        owners
+        Self { logged_for: 0, ..owners }
     }
 }

@@ -78,6 +78,8 @@ pub struct World {
     pub(crate) is_restored: bool,
     /// How many of the shape's regions the cluster file lists. The rest have yet to be [added](Self::add_region).
     listed_regions: usize,
+    /// Those that were added later, and are told so.
+    joining_regions: Vec<Origin>,
     settings_due_at: Time,
     /// The last that the operator was given.
     settings_answer: Option<Response>,
@@ -188,6 +190,7 @@ impl World {
             steps: 0,
             is_restored: false,
             listed_regions,
+            joining_regions: Vec::new(),
             settings_due_at: Time(0),
             settings_answer: None,
             bucket: MemoryBucket::default(),

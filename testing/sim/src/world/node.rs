@@ -178,7 +178,7 @@ impl World {
         });
         // An operator repeats the order until a lane has committed a record, and never after that.
         if self.node(id).role == NodeRole::Impostor || is_new {
-            self.give_order(id, AdminCommand::Found);
+            self.give_order(id, self.founding_order(identity.origin));
         }
         self.notify(Notice::Recovering { node: id, marks: BTreeSet::from([START_MARK]) });
     }
@@ -188,11 +188,18 @@ impl World {
         self.nodes.iter_mut().for_each(|node| node.edited_tuning = Some(tuning.clone()));
     }
 
+    fn founding_order(&self, region: Origin) -> AdminCommand {
+        match self.joining_regions.contains(&region) {
+            true => AdminCommand::Join { elders: (1 << region.0) - 1 },
+            false => AdminCommand::Found,
+        }
+    }
+
     /// Gives the order again wherever no lane has committed a record, since a controller that is lost takes it along.
     pub(crate) fn repeat_founding(&mut self) {
         for region in self.regions() {
             if !self.checks.commits.has_any(region) {
-                self.order(region, AdminCommand::Found);
+                self.order(region, self.founding_order(region));
             }
         }
     }
@@ -211,6 +218,12 @@ impl World {
     /// Lists the shape's next region in the cluster file, and starts and founds it. The other regions' nodes read the
     /// file only when they restart.
     pub fn add_region(&mut self) -> Origin {
+        self.joining_regions.push(Origin(self.listed_regions as u8));
+        self.add_region_without_elders()
+    }
+
+    /// The same as release 0.5 did it. The region is not told that it is late, and so serves topics at once.
+    pub fn add_region_without_elders(&mut self) -> Origin {
         let region = Origin(self.listed_regions as u8);
         let nodes: Vec<_> = self.cluster.regions[self.listed_regions].nodes.iter().map(|it| it.id).collect();
         (self.listed_regions, self.settings_due_at) = (self.listed_regions + 1, self.now);

@@ -29,6 +29,7 @@ mod histories;
 mod history;
 mod history_faults;
 mod idle;
+mod joining;
 mod kept;
 mod keyed_batches;
 mod keys;

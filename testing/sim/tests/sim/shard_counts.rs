@@ -410,7 +410,7 @@ fn a_group_keeps_each_keys_order_in_a_region_that_was_added_with_a_count_of_its_
     let founder = world.new_process(EAST);
     let narrow = run(&mut world, &founder, async |it| it.client().create_topic("bank", 4).await.unwrap());
     world.run_for(ms(1000));
-    let added = world.add_region();
+    let added = world.add_region_without_elders();
     world.run_for(ms(3000));
     let creator = world.new_process(added);
     let wide = run(&mut world, &creator, async |it| it.client().create_topic("bank", 6).await.unwrap());
@@ -710,7 +710,7 @@ fn a_guard_on_one_shard_is_refused_once_an_added_region_has_given_another_count(
     run(&mut world, &founder, async move |it| {
         it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
     });
-    let added = world.add_region();
+    let added = world.add_region_without_elders();
     world.run_for(ms(3000));
     let creator = world.new_process(added);
     run(&mut world, &creator, async |it| it.client().create_topic("bank", 6).await.unwrap());

@@ -60,7 +60,7 @@ fn a_reader_of_a_settled_key_gets_it_from_a_region_that_is_added_with_another_co
     let open = async move |it: Session| it.read([key], Start::Beginning, Until::Forever).await.unwrap();
     let mut reader = run(&mut world, &east, open);
 
-    let added = world.add_region();
+    let added = world.add_region_without_elders();
     world.run_for(ms(3000));
     let west = world.new_process(added);
     run(&mut world, &west, async move |session| {

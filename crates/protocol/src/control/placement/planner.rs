@@ -176,6 +176,7 @@ impl Planner {
                 AdminCommand::Forget(_)
                 | AdminCommand::Retire(_)
                 | AdminCommand::Found
+                | AdminCommand::Join { .. }
                 | AdminCommand::AcceptLoss(_)
                 | AdminCommand::Finalize(_) => {}
             }

@@ -303,12 +303,11 @@ impl Trimmer {
     /// A later region trusts those that an epoch lane's trim counts to have every topic. So the first trim that counts a new
     /// one waits until that has admitted the topics that were logged again for it. Any may be new to the very first trim.
     fn may_name_false_witness(&mut self, ctx: &NodeContext, builder: &RecordBuilder, regions: u8) -> bool {
-        let (retention, catalogue) = (&builder.state.retention, &builder.state.catalogue);
-        let counted = retention.trims.values().map(|point| point.regions).max();
-        if counted.is_some_and(|counted| counted >= regions) || catalogue.topics.is_empty() {
+        let counted = builder.state.retention.trims.values().map(|point| point.regions).max();
+        if counted.is_some_and(|counted| counted >= regions) || builder.state.logged_for().next().is_none() {
             return false;
         }
-        catalogue.logged_for < regions
+        builder.state.logged_for().any(|logged_for| logged_for < regions)
             || RemoteRegions::shipped(ctx)[ctx.setup.origin]
                 < *self.topics_logged_by.get_or_insert(builder.newest_entry())
     }

@@ -22,7 +22,7 @@ pub(super) fn is_in_doubt(ctx: &NodeContext, state: &LaneState) -> bool {
     state.retention.is_suspended()
         || state.settings.revision != ctx.store.settings().revision
         // This node has an old cluster file. It would trim the topics that were logged again for a new region.
-        || usize::from(state.catalogue.logged_for) > ctx.setup.cluster.regions.len()
+        || state.logged_for().any(|regions| usize::from(regions) > ctx.setup.cluster.regions.len())
 }
 
 /// What one head knows of the policy.

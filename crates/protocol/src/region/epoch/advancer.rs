@@ -6,13 +6,14 @@
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Epoch, EpochVector, Lane, Origin, Time, TopicId, TopicRetention};
 
-use super::catalogue;
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
+use super::joining::try_join;
 use super::provenance::{Provenance, sources};
 use super::raises::{fence_restored_raises, finish_raises};
 use super::remote_topics::RemoteTopics;
 use super::timing::EpochTiming;
+use super::{catalogue, names};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{EmptyEpochs, HeadTime, LaneProgress};
@@ -138,8 +139,8 @@ impl EpochAdvancer {
         for remote in &mut self.remotes {
             remote.record_admitted(&admitted);
             remote.read_on(ctx, &admitted);
-            for claim in std::mem::take(&mut remote.claims) {
-                super::names::merge(ctx, builder, remote.origin(), claim);
+            for entry in std::mem::take(&mut remote.names) {
+                names::merge(ctx, builder, remote.origin(), entry);
             }
             for definition in std::mem::take(&mut remote.definitions) {
                 catalogue::merge(ctx, builder, remote.origin(), definition);
@@ -152,6 +153,8 @@ impl EpochAdvancer {
             fence_restored_raises(ctx, builder);
         }
         catalogue::log_for_new_regions(ctx, builder);
+        names::log_for_new_regions(ctx, builder);
+        try_join(ctx, builder, &self.remotes);
         let (present, fence) = (builder.clock.epoch(), builder.fence());
         if self.finished_fence < fence && self.lanes.iter().all(|lane| lane.epoch >= fence) {
             self.finished_fence = fence;

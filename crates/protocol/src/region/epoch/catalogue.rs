@@ -223,10 +223,7 @@ pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: To
         change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.setup.cluster)));
     }
     let topic = definition.validate().expect("only valid definitions are logged");
-    // A new shard takes no entry until every reader would meet the fence first.
-    if !definition.is_being_raised_in(ctx.setup.origin) {
-        builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));
-    }
+    announce(ctx, builder, &definition);
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit_for_region(RegionAction::SendHorizons);
@@ -250,7 +247,15 @@ pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: To
     }
 }
 
-fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChange) {
+/// Has the lanes told of the topic's shards, unless those may take no entry yet.
+pub(super) fn announce(ctx: &NodeContext, builder: &mut RecordBuilder, definition: &TopicDefinition) {
+    if builder.state.catalogue.may_announce(ctx, definition) {
+        let topic = definition.validate().expect("only valid definitions are logged");
+        builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(definition).0));
+    }
+}
+
+pub(super) fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChange) {
     builder.change(ctx, Change::Catalogue(Box::new(change)));
 }
 
@@ -273,6 +278,12 @@ impl RecordBuilder {
 }
 
 impl Catalogue {
+    /// A new shard takes no entry until every reader would meet the fence first (K4), nor while its topic may be one that
+    /// was deleted before the region existed (K5).
+    pub fn may_announce(&self, ctx: &NodeContext, topic: &TopicDefinition) -> bool {
+        !topic.is_being_raised_in(ctx.setup.origin) && (topic.options.is_deleted || !self.is_joining(ctx))
+    }
+
     /// `clock` and `fence` are the lane's as of this state.
     pub fn answer(
         &self,

@@ -9,9 +9,8 @@ use sennit_wire::{
     TopicDefinition, Trailing, Wire, chunks,
 };
 
-use super::names::claim_in;
 use crate::context::{NodeContext, RangeMap, ReadWaiter};
-use crate::state::{Admission, NameClaim, Sources};
+use crate::state::{Admission, NameEntry, Sources};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
 const WINDOW: usize = 4096;
@@ -27,8 +26,8 @@ pub(crate) struct RemoteAdmissions {
     sources: VecDeque<(Epoch, Sources)>,
     /// The topics that it has logged, until the catalogue takes them.
     pub definitions: Vec<TopicDefinition>,
-    /// The same, for claims to writers' names.
-    pub claims: Vec<NameClaim>,
+    /// The same, for writers' names.
+    pub names: Vec<NameEntry>,
     /// What it had admitted by the last record that was read.
     pub read_deps: EpochVector,
     /// All of its admissions and topics up to this epoch have been read.
@@ -49,7 +48,7 @@ impl RemoteAdmissions {
             admissions,
             sources,
             definitions,
-            claims: Vec::new(),
+            names: Vec::new(),
             read_deps,
             known_through,
             passed,
@@ -101,7 +100,7 @@ impl RemoteAdmissions {
         }
         self.take(answer);
         if self.origin == ctx.setup.origin {
-            self.claims.clear();
+            self.names.clear();
         }
     }
 
@@ -130,8 +129,8 @@ impl RemoteAdmissions {
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
         for entry in entries_in(&page, Shard::CATALOGUE) {
-            match claim_in(entry.data) {
-                Some(claim) => self.claims.push(claim),
+            match NameEntry::parse(entry.data) {
+                Some(name) => self.names.push(name),
                 None => self.definitions.push(
                     Wire::from_bytes(entry.data.to_vec().into()).expect("the catalogue holds definitions"),
                 ),

@@ -11,21 +11,11 @@
 //! Once every region has logged the claim, east has read of any earlier one, and no region will make another. Only a takeover
 //! outranks it, by which a program says that it knows how far the others got. See journal/227.
 
-use bytes::Bytes;
-use sennit_wire::{Origin, OtherOwner, Ownership, Principal, Refusal, Response, ShardRanges, Wire};
+use sennit_wire::{Origin, OtherOwner, Ownership, Principal, Refusal, Response, ShardRanges};
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::RecordBuilder;
-use crate::state::{Change, LoggedClaim, NameClaim, bit};
-
-/// Begins a claim's entry. A definition's begins with its length, which is never zero.
-const CLAIM_PREFIX: u8 = 0;
-
-/// The claim in an entry of the catalogue, unless that is a topic's definition.
-pub(super) fn claim_in(entry: &[u8]) -> Option<NameClaim> {
-    let encoded = Bytes::copy_from_slice(entry.strip_prefix(&[CLAIM_PREFIX])?);
-    Some(NameClaim::from_bytes(encoded).expect("only valid claims are logged"))
-}
+use crate::state::{Change, LoggedClaim, NameClaim, NameEntry, bit};
 
 /// Claims a name if it is free or to be taken over, and says who owns it. The answer must wait for the draft's commit.
 pub(crate) fn claim_name(
@@ -85,14 +75,26 @@ fn ownership(ctx: &NodeContext, asker: &NameClaim, competing: Vec<LoggedClaim>) 
     }
 }
 
-/// Folds in what another region has logged. If that is news, this region logs it too, after the best that competes with it.
-/// The claimant's region may have missed that, if it joined after a trim.
-pub(super) fn merge(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, claim: NameClaim) {
+/// Folds in what another region has logged.
+pub(super) fn merge(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, entry: NameEntry) {
+    match entry {
+        NameEntry::Claim(claim) => merge_claim(ctx, builder, origin, claim),
+        NameEntry::Incomplete if ctx.map.elders & bit(origin) != 0 => doubt(ctx, builder),
+        // This region logged every confirmed claim itself.
+        NameEntry::Incomplete => {}
+    }
+}
+
+/// If the claim is news, this region logs it too, after the best that competes with it. The claimant's region may have lost that.
+fn merge_claim(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, claim: NameClaim) {
     let known = builder.state.name_owners.competing_with(&claim);
     if !known.iter().any(|it| it.claim.has_claimant_of(&claim) && it.claim.rank >= claim.rank) {
         if let Some(rival) = known.iter().map(|it| &it.claim).max_by_key(|it| it.rank) {
             log(ctx, builder, rival);
-        } else if builder.state.name_owners.is_incomplete && claim.rank == 0 {
+        } else if builder.state.name_owners.is_incomplete
+            && claim.rank == 0
+            && ctx.setup.origin.0 < claim.regions
+        {
             // This region may have lost an earlier claim, and so cannot confirm a first use.
             log(ctx, builder, &NameClaim { origin: ctx.setup.origin, is_restored: true, ..claim.clone() });
         }
@@ -101,7 +103,30 @@ pub(super) fn merge(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Orig
     builder.change(ctx, Change::NameClaim(origin, Box::new(claim)));
 }
 
+/// Has this region, and those that join later, allow that any name may have an owner which they have not heard of.
+pub(super) fn doubt(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    if !builder.state.name_owners.is_incomplete {
+        builder.write_to_catalogue(ctx.now, NameEntry::Incomplete.to_entry());
+        builder.change(ctx, Change::DoubtNames);
+    }
+}
+
+/// A new region never gets what was trimmed before it joined, so every claim is logged again for it.
+pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let (owners, regions) = (&builder.state.name_owners, ctx.setup.cluster.regions.len() as u8);
+    if !owners.is_blank() && owners.logged_for < regions {
+        for entry in owners.entries() {
+            builder.write_to_catalogue(ctx.now, entry);
+            builder.finish_if_full(ctx);
+        }
+        builder.change(ctx, Change::NamesLoggedFor(regions));
+    }
+}
+
 fn log(ctx: &NodeContext, builder: &mut RecordBuilder, claim: &NameClaim) {
-    builder.write_to_catalogue(ctx.now, [&[CLAIM_PREFIX][..], &claim.to_bytes()].concat().into());
+    if builder.state.name_owners.is_blank() {
+        builder.change(ctx, Change::NamesLoggedFor(ctx.setup.cluster.regions.len() as u8));
+    }
+    builder.write_to_catalogue(ctx.now, NameEntry::Claim(claim.clone()).to_entry());
     builder.change(ctx, Change::NameClaim(ctx.setup.origin, Box::new(claim.clone())));
 }

@@ -1,0 +1,60 @@
+//! K5: a region that is added to a cluster answers nothing about topics or writers' names until it has caught up on them.
+//!
+//! It reads the older regions' logs from the beginning, so meanwhile its catalogue is a picture of the past. That may have a
+//! topic which was deleted long ago, or lack a name's owner. The region cannot tell this from a new cluster's first moments, so
+//! its founding names its *elders*: the regions that were founded before it.
+//!
+//! ```text
+//! south closes an epoch ──ships──▶ east logs its topics and names again, and then admits it ──ships──▶ south has joined
+//! ```
+//!
+//! An elder's log, up to such an admission, has all that the elder knew when the region was founded, whatever was trimmed.
+//! A retired elder may never have made one. Its log is then read as far as any survivor has it.
+
+use sennit_wire::Epoch;
+
+use super::cut::RemoteAdmissions;
+use super::{catalogue, names};
+use crate::context::{NodeContext, RemoteRegions};
+use crate::lane::log::RecordBuilder;
+use crate::state::{Catalogue, CatalogueChange, bit};
+
+impl Catalogue {
+    pub fn is_joining(&self, ctx: &NodeContext) -> bool {
+        ctx.map.elders != 0 && !self.has_joined
+    }
+}
+
+/// Ends the wait if it can. All that has been read from `remotes` must have been merged.
+pub(super) fn try_join(ctx: &NodeContext, builder: &mut RecordBuilder, remotes: &[RemoteAdmissions]) {
+    if !builder.state.catalogue.is_joining(ctx) {
+        return;
+    }
+    // An idle region admits only epochs with entries.
+    if builder.newest_entry() == Epoch(0) {
+        builder.prove_leadership();
+        builder.count_as_entry();
+    }
+    let elders = || remotes.iter().filter(|it| ctx.map.elders & bit(it.origin()) != 0);
+    let has_told_all = |elder: &RemoteAdmissions| elder.read_deps[ctx.setup.origin] > Epoch(0);
+    let is_spent = |elder: &RemoteAdmissions| {
+        ctx.map.retired.contains(&elder.origin())
+            && elder.has_read_all(ctx)
+            && elder.known_through() >= RemoteRegions::admitted_by_any(ctx, elder.origin())
+    };
+    if !elders().all(|it| has_told_all(it) || is_spent(it)) {
+        return;
+    }
+    let has_missed_trim = builder.state.retention.trims.values().any(|it| it.regions <= ctx.setup.origin.0);
+    if has_missed_trim && !elders().any(has_told_all) {
+        tracing::warn!(
+            "the older regions were retired too soon for this one to learn who owns writers' names"
+        );
+        names::doubt(ctx, builder);
+    }
+    tracing::info!("the region has caught up on the older regions' topics and writers' names");
+    catalogue::change(ctx, builder, CatalogueChange::Joined);
+    for topic in Vec::from_iter(builder.state.catalogue.topics.values().map(|it| it.definition.clone())) {
+        catalogue::announce(ctx, builder, &topic);
+    }
+}
