@@ -23,11 +23,11 @@ The topic is kept for 31 days, and not for ever, since that would stop a bucket 
 Taking the last record in the region's order would need a rule for another region's snapshot, which carries old commits under a new stamp. Instead each commit has a version, which is its claim's term and a Lamport count,
 and merging is a join. A snapshot is then the same records again, a half-written one is harmless, and each region trims by itself.
 
-A coordinator tags one record, and guards its writes with the tag. It reads to the end before it answers for an offset, so one that was paused gives no stale answer. Members are not stored: a failover costs a rebalance.
+A coordinator tags one record, and guards its writes with the tag. It reads to the end before it answers for an offset, so one that was paused gives no stale answer. Members were at first not stored, which was [BUG-3073](bug-3073-a-new-coordinator-knew-no-members.md).
 
 ## Regions
 
-The rule is that of [native groups](230-a-group-works-in-one-region.md). A group with members is logged as busy for 30 s at a time, so a dead coordinator or a retired region lets go without a record.
+The rule is that of [native groups](230-a-group-works-in-one-region.md). A group is busy until its home logs that it is idle. At first that lapsed by the wall clock, as did its commits ([BUG-3072](bug-3072-one-wrong-clock-erased-kafka-commits.md)).
 "Every region" is left out, since a group id for each region does the same.
 
 ## What failed

@@ -1,6 +1,6 @@
-"""Commits outlast their topic's retention while their group is in use, and go after 30 days without.
+"""Commits outlast the snapshots that replace their records, and no wall clock expires them (BUG-3072).
 
-The cluster is resumed again and again, with its clock set ahead by libfaketime.
+The cluster is resumed again and again, with its clock set by libfaketime. Expiry itself is tested in `group/state.rs`.
 """
 
 from contextlib import contextmanager
@@ -26,13 +26,13 @@ def groups(cluster):
     return {group.group_id: committed(cluster.bootstrap(), group.group_id) for group in listed.valid}
 
 
-def test_snapshots_keep_a_busy_groups_oldest_commit_and_an_idle_group_expires(tmp_path, monkeypatch):
+def test_snapshots_keep_every_groups_oldest_commit_whatever_the_date(tmp_path, monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", str(debian_path("usr/lib/*/faketime/libfaketimeMT.so.1")))
     monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
 
     @contextmanager
     def on_day(day):
-        monkeypatch.setenv("FAKETIME", f"+{day}d")
+        monkeypatch.setenv("FAKETIME", f"{day:+}d")
         with running(tmp_path, "--regions", "east", "--nodes", "1", "--lanes", "2") as cluster:
             yield cluster
 
@@ -45,12 +45,12 @@ def test_snapshots_keep_a_busy_groups_oldest_commit_and_an_idle_group_expires(tm
         commit(cluster, "busy", 0, 7)
         commit(cluster, "idle", 0, 8)
         old = stored(cluster)
-    for day, idle in [(2, {"idle": {0: 8}}), (29, {"idle": {0: 8}}), (31, {}), (58, {})]:
+    for offset, day in enumerate([2, 58, -40, 0]):
         with on_day(day) as cluster:
-            commit(cluster, "busy", 1, day)
-            assert groups(cluster) == {"busy": {0: 7, 1: day}} | idle
+            commit(cluster, "busy", 1, offset)
+            assert groups(cluster) == {"busy": {0: 7, 1: offset}, "idle": {0: 8}}
             poll_until(lambda cluster=cluster, old=old: not stored(cluster) & old)
             old = stored(cluster)
-    with on_day(58) as cluster:
+    with on_day(0) as cluster:
         commit(cluster, "idle", 1, 9)
-        assert groups(cluster) == {"busy": {0: 7, 1: 58}, "idle": {1: 9}}
+        assert groups(cluster) == {"busy": {0: 7, 1: 3}, "idle": {0: 8, 1: 9}}

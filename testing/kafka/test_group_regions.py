@@ -28,6 +28,17 @@ def test_a_member_stands_by_until_the_other_regions_have_left(cluster, topic):
     assert second.numbers == list(range(80, 100))
 
 
+def test_an_unforced_move_ends_only_once_the_old_members_have_been_told(cluster, topic):
+    """BUG-3073."""
+    east, far, group = cluster.bootstrap(), cluster.bootstrap("far"), new_name()
+    member = Member(east, topic, group, **{"heartbeat.interval.ms": 8000})
+    poll_until(lambda: member.partitions and describe(far, group).members, member)
+    cluster.run("group", "move", group, "--kafka", "--region", "far")
+    poll_for(1, member)
+    assert not member.partitions
+    member.close()
+
+
 def test_each_client_stands_by_for_longer_than_it_retries_errors(cluster, topic):
     east, far = cluster.bootstrap(), cluster.bootstrap("far")
     clients = {new_name(): client for client in CLIENTS}

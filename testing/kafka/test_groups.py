@@ -93,8 +93,8 @@ def test_a_group_outlasts_its_coordinator_and_a_restart_of_every_node(own_cluste
     coordinator = coordinator_of(cluster, group)
     assignments = [len(member.assignments) for member in members]
     cluster.run("fault", "kill", coordinator)
-    poll_until(lambda: all(len(it.assignments) > had for it, had in zip(members, assignments, strict=True)), *members)
     consume(range(400, 800))
+    assert [len(member.assignments) for member in members] == assignments, "BUG-3073: a failover is no rebalance"
     assert sorted(one.numbers + other.numbers) == list(range(800)) and len(one.numbers) == 400
     for member in members:
         member.close()
@@ -109,6 +109,27 @@ def test_a_group_outlasts_its_coordinator_and_a_restart_of_every_node(own_cluste
     poll_until(lambda: len(last.numbers) >= 100, last)
     last.close()
     assert sorted(last.numbers) == list(range(800, 900))
+
+
+def test_a_new_coordinator_knows_a_member_that_has_yet_to_find_it(own_cluster):
+    """BUG-3073. The member's heartbeat waits at the paused node."""
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4")
+    topic = cluster.create_topic(2)
+    first = Member(cluster.bootstrap(), topic, "billing", **{"session.timeout.ms": 120_000})
+    poll_until(lambda: first.partitions, first)
+    old = coordinator_of(cluster, "billing")
+    others = ",".join(address for name, address in cluster.brokers().items() if name != old)
+    cluster.run("fault", "pause", old)
+    cluster.read("_kafka.groups")  # This waits for the failover.
+    assert len(describe(others, "billing").members) == 1
+    second = Member(others, topic, "billing")
+    poll_until(lambda: len(describe(others, "billing").members) == 2, second)
+    poll_for(1, second)
+    assert not second.partitions
+    cluster.run("fault", "resume", old)
+    poll_until(lambda: len(first.partitions) == len(second.partitions) == 1, first, second)
+    first.close()
+    second.close()
 
 
 def test_a_coordinator_that_wakes_gives_no_stale_offset(own_cluster):

@@ -1,32 +1,32 @@
-//! The groups of one shard, on the broker that coordinates them: their members in memory, and the rest in the log.
+//! The groups of one shard, on the broker that coordinates them.
+//!
+//! **A member is told nothing that the log lacks.** So the next coordinator knows every member that may be working, and
+//! counts each as present until it calls in or its session ends. Members go on through a failover without a rebalance.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
-use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse};
+use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse};
 use parking_lot::Mutex;
-use sennit::Bookmark;
 use sennit::machine::Claim;
+use sennit::{Bookmark, Origin};
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
-use super::log::{Log, now_ms};
+use super::log::Log;
 use super::membership::{Identity, Joiner, Membership, text};
 use super::stored::{Commit, PartitionName, Stored};
 use super::takeover::{Mover, log_claim, move_here};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A group with members is logged as busy for this long, and again when two thirds of that are left.
-const BUSY_MS: u64 = 30_000;
-/// A consumer that commits without joining keeps the group for twice Kafka's `auto.commit.interval.ms`.
-const BUSY_AFTER_COMMIT_MS: u64 = 10_000;
-/// How long a new coordinator lets its predecessor's members find it, before it gives their partitions to others.
-const REJOIN_TIME: Duration = Duration::from_secs(5);
+/// A heartbeat is answered for this long after a read of the log that showed no successor. So a successor adds as much
+/// to each session.
+const HEARTBEAT_LEASE: Duration = Duration::from_secs(2);
 /// Members that start together then need only one rebalance.
 const INITIAL_DELAY: Duration = Duration::from_millis(300);
 /// Some clients ask again at once when they are told to stand by.
@@ -38,8 +38,6 @@ const MAX_SHARD_BYTES: usize = 32 << 20;
 
 pub struct Coordinator {
     pub log: Arc<Log>,
-    began_at: Instant,
-    began_ms: u64,
     /// None once it has resigned.
     live: Mutex<Option<Live>>,
 }
@@ -47,16 +45,45 @@ pub struct Coordinator {
 #[derive(Default)]
 struct Live {
     /// A group stays here until the log says that its last member has gone.
-    groups: BTreeMap<String, Membership>,
+    groups: BTreeMap<String, LiveGroup>,
     /// As of the last upkeep.
     bytes: usize,
     /// When the reason that each group stands by was last logged.
     warned_at: BTreeMap<String, Instant>,
 }
 
+struct LiveGroup {
+    members: Membership,
+    /// The revision of its members that the log has. None if that is in doubt.
+    logged: Option<u64>,
+    /// Held while its roster is written, so that members who wait for the same one share a write.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl LiveGroup {
+    fn new(members: Membership) -> Self {
+        Self { logged: Some(members.revision()), members, turn: Arc::default() }
+    }
+
+    fn is_logged(&self) -> bool {
+        self.logged == Some(self.members.revision())
+    }
+}
+
 impl Coordinator {
     pub fn new(log: Arc<Log>) -> Self {
-        Self { log, began_at: Instant::now(), began_ms: now_ms(), live: Mutex::new(Some(Live::default())) }
+        let (here, heard_at) = (log.client().origin(), Instant::now() + HEARTBEAT_LEASE);
+        let mut live = Live::default();
+        for (name, rosters) in
+            log.state().rosters().iter().filter(|(_, it)| it.longest_session(here).is_some())
+        {
+            let members = rosters.encoded(here).and_then(|encoded| Membership::restore(encoded, heard_at));
+            let mut group = LiveGroup::new(members.unwrap_or_default());
+            // Other regions wait for the members of a half-written roster too, until it is replaced.
+            group.logged.take_if(|_| group.members.is_empty());
+            live.groups.insert(name.clone(), group);
+        }
+        Self { log, live: Mutex::new(Some(live)) }
     }
 
     /// Every request that is waiting, or comes later, is told to find the coordinator again.
@@ -74,8 +101,16 @@ impl Coordinator {
         act: impl FnOnce(&mut Membership, Instant) -> Result<T, ResponseError>,
     ) -> Result<T, ResponseError> {
         let mut live = self.live.lock();
-        let groups = &mut live.as_mut().ok_or(ResponseError::NotCoordinator)?.groups;
-        act(groups.get_mut(name).unwrap_or(&mut Membership::default()), Instant::now())
+        let group = live.as_mut().ok_or(ResponseError::NotCoordinator)?.groups.get_mut(name);
+        act(group.map_or(&mut Membership::default(), |it| &mut it.members), Instant::now())
+    }
+
+    fn with_group<T>(
+        &self,
+        name: &str,
+        act: impl FnOnce(&mut LiveGroup) -> T,
+    ) -> Result<Option<T>, ResponseError> {
+        Ok(self.live.lock().as_mut().ok_or(ResponseError::NotCoordinator)?.groups.get_mut(name).map(act))
     }
 
     pub async fn join(
@@ -85,20 +120,20 @@ impl Coordinator {
         can_be_offered_id: bool,
     ) -> Result<JoinGroupResponse, ResponseError> {
         let name = request.group_id.as_str();
-        let (read, group) = self.admit(name).await.map_err(|error| match error {
+        let (read, group) = match self.admit(name).await {
             // It must stand by, and this is the one code after which sarama joins again however often it gets it.
-            ResponseError::CoordinatorLoadInProgress => ResponseError::UnknownMemberId,
-            error => error,
-        })?;
-        let had_members =
-            self.began_ms < group.activity.busy_until_ms && !group.activity.protocol_type.is_empty();
-        let rejoin_time =
-            if had_members { REJOIN_TIME.saturating_sub(self.began_at.elapsed()) } else { Duration::ZERO };
+            Err(ResponseError::CoordinatorLoadInProgress) => {
+                let who = Identity { id: &request.member_id, instance: None };
+                self.with_members(name, |members, now| members.leave(who, now))?;
+                return Err(ResponseError::UnknownMemberId);
+            }
+            admitted => admitted?,
+        };
         let joiner = Joiner {
             client_id: client_id.into(),
             new_id: format!("{client_id:.200}-{:032x}", fastrand::u128(..)),
             can_be_offered_id,
-            initial_delay: rejoin_time.max(INITIAL_DELAY),
+            initial_delay: INITIAL_DELAY,
         };
         let (answer, change) = {
             let mut live = self.live.lock();
@@ -106,13 +141,79 @@ impl Coordinator {
             if live.bytes > MAX_SHARD_BYTES && request.member_id.is_empty() {
                 return Err(ResponseError::GroupMaxSizeReached);
             }
-            let members = live.groups.entry(name.into()).or_default();
+            let LiveGroup { members, .. } =
+                live.groups.entry(name.into()).or_insert_with(|| LiveGroup::new(Membership::default()));
             (members.join(request, joiner, Instant::now())?, self.attendance(group, members))
         };
         if let Some(change) = change {
             self.log.write(&read, name, &change).await.map_err(unavailable)?;
         }
-        answer.await.or(Err(ResponseError::NotCoordinator))
+        let response = answer.await.or(Err(ResponseError::NotCoordinator))?;
+        if response.error_code == 0 {
+            let who = Identity { id: &response.member_id, instance: request.group_instance_id.as_deref() };
+            let confirmed = self.confirm(name, who).await;
+            if confirmed.is_err() && request.member_id.is_empty() && who.instance.is_none() {
+                // It never learns its id, so the next rebalance would wait for it in vain.
+                self.with_members(name, |members, now| members.leave(who, now)).ok();
+            }
+            confirmed?;
+        }
+        Ok(response)
+    }
+
+    pub async fn sync(&self, request: &SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {
+        let answer = self.with_members(&request.group_id, |members, now| members.sync(request, now))?;
+        let response = answer.await.or(Err(ResponseError::NotCoordinator))?;
+        if response.error_code == 0 {
+            let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+            self.confirm(&request.group_id, who).await?;
+        }
+        Ok(response)
+    }
+
+    pub async fn heartbeat(
+        &self,
+        name: &str,
+        who: Identity<'_>,
+        generation: i32,
+    ) -> Result<(), ResponseError> {
+        let hear = || self.with_members(name, |members, now| members.heartbeat(who, generation, now));
+        if !self.log.was_coordinator_within(HEARTBEAT_LEASE) {
+            hear()?;
+            self.catch_up().await?;
+        }
+        hear()
+    }
+
+    /// Waits until the log has what the member is about to be told, and fails unless it is still a member then.
+    async fn confirm(&self, name: &str, who: Identity<'_>) -> Result<(), ResponseError> {
+        // A lane ends its leases whenever its replicas change, which should cost no rebalance.
+        if self.log_roster(name).await.is_err() {
+            self.log_roster(name).await?;
+        }
+        self.with_members(name, |members, now| members.check(who, now))
+    }
+
+    /// Waits until the log has the group's members as they are now, or as they are later.
+    pub async fn log_roster(&self, name: &str) -> Result<(), ResponseError> {
+        let unlogged =
+            |it: &mut LiveGroup| (!it.is_logged()).then(|| (it.members.revision(), it.turn.clone()));
+        let Some((wanted, turn)) = self.with_group(name, unlogged)?.flatten() else { return Ok(()) };
+        let _turn = turn.lock().await;
+        if self.with_group(name, |group| group.logged >= Some(wanted))?.unwrap_or(true) {
+            return Ok(());
+        }
+        let read = self.log.renew().await.map_err(unavailable)?;
+        let take = |group: &mut LiveGroup| {
+            self.dismiss_if_moved(name, &mut group.members);
+            (group.members.revision(), group.members.roster(), self.log.next_version(0))
+        };
+        if let Some((revision, roster, version)) = self.with_group(name, take)? {
+            let id = (version.origin, version.count);
+            self.log.write_roster(&read, name, id, &roster).await.map_err(unavailable)?;
+            self.with_group(name, |group| group.logged = Some(revision))?;
+        }
+        Ok(())
     }
 
     pub async fn commit(
@@ -142,9 +243,7 @@ impl Coordinator {
         })?;
         change.commits =
             commits.into_iter().map(|(partition, commit)| (partition, (version, commit))).collect();
-        change.activity.version = version;
-        change.activity.busy_until_ms =
-            now_ms() + if generation < 0 { BUSY_AFTER_COMMIT_MS } else { BUSY_MS };
+        change.activity.set_busy(version);
         self.log.write(&read, name, &change).await.map_err(unavailable)
     }
 
@@ -158,7 +257,7 @@ impl Coordinator {
             return Err(ResponseError::NonEmptyGroup);
         }
         change.deleted = self.log.next_version(change.claim.term);
-        (change.activity.version, change.activity.busy_until_ms) = (change.deleted, now_ms());
+        change.activity.set_idle(change.deleted);
         self.log.write(&read, name, &change).await.map_err(unavailable)
     }
 
@@ -175,9 +274,7 @@ impl Coordinator {
         let group = self.log.read(name, Stored::without_commits).filter(|group| !group.is_deleted())?;
         let (client, described) =
             (self.log.client(), described.with_protocol_type(text(&group.activity.protocol_type)));
-        let Some(home) =
-            group.claim.other_home(client.origin()).filter(|_| now_ms() < group.activity.busy_until_ms)
-        else {
+        let Some(home) = group.claim.other_home(client.origin()).filter(|_| group.activity.is_busy()) else {
             return Some(described);
         };
         let id = text(&format!("works-in-{}", client.region_name(home)));
@@ -190,18 +287,21 @@ impl Coordinator {
         let here = self.log.client().origin();
         loop {
             let read = self.log.renew().await.map_err(unavailable)?;
+            let term = self.log.state().first_term();
             match self.log.read(name, Stored::without_commits) {
                 None if self.log.bytes() > MAX_SHARD_BYTES => return Err(ResponseError::GroupMaxSizeReached),
                 None if self.log.client().cluster().regions.len() == 1 => {
-                    return Ok((read, Stored::new(Claim::first(here))));
+                    return Ok((read, Stored::new(Claim::first(here).in_term(term))));
                 }
-                None => log_claim(&self.log, &read, name, Stored::new(Claim::proposed(here)))
+                None => log_claim(&self.log, &read, name, Stored::new(Claim::proposed(here).in_term(term)))
                     .await
                     .map_err(unavailable)?,
                 Some(group) if group.claim.lets_work(here) => {
                     return Ok((read, Stored { claim: group.claim.settled(), ..group }));
                 }
-                Some(_) => self.evict(name),
+                Some(_) => {
+                    _ = self.with_group(name, |group| self.dismiss_if_moved(name, &mut group.members))?
+                }
             }
             if let Err(reason) = move_here(&self.log, name, Mover::Client).await {
                 self.warn_of_standby(name, &reason);
@@ -211,9 +311,12 @@ impl Coordinator {
         }
     }
 
-    fn evict(&self, name: &str) {
-        let evicted = self.live.lock().as_mut().and_then(|live| live.groups.remove(name));
-        if evicted.is_some_and(|members| !members.is_empty()) {
+    fn dismiss_if_moved(&self, name: &str, members: &mut Membership) {
+        if self.log.read(name, |group| group.claim.lets_work(self.log.client().origin())).unwrap_or(true) {
+            return;
+        }
+        let had_members = members.dismiss(Instant::now());
+        if had_members {
             warn!(
                 group = name,
                 "another region has taken a Kafka group, and repeats any work that it had no commit of"
@@ -236,18 +339,23 @@ impl Coordinator {
             .lock()
             .iter_mut()
             .flat_map(|live| live.groups.values_mut())
-            .for_each(|members| members.tick(now));
+            .for_each(|group| group.members.tick(now));
     }
 
     /// Returns only once the log cannot be read, or another broker has taken it.
-    pub async fn keep_up(&self) -> Result<()> {
+    pub async fn keep_up(&self, retired: &Mutex<BTreeSet<Origin>>) -> Result<()> {
+        let mut aged_at = Instant::now();
         loop {
             sleep(UPKEEP_INTERVAL).await;
             self.log.catch_up().await?;
-            if !self.review().is_empty()
-                && let Err(error) = self.log_attendance().await
-            {
-                debug!("cannot log which Kafka groups have members: {error:#}");
+            let elapsed = aged_at.elapsed();
+            aged_at += elapsed;
+            self.log.state().age(elapsed);
+            // Whatever fails here is tried again in the next round.
+            join_all(self.review().iter().map(|name| self.log_roster(name))).await;
+            let retired = retired.lock().clone();
+            if let Err(error) = self.log_activities(&retired).await {
+                debug!("cannot log which Kafka groups are busy: {error:#}");
             }
             if self.log.is_snapshot_due()
                 && let Err(error) = self.log.snapshot().await
@@ -257,48 +365,62 @@ impl Coordinator {
         }
     }
 
-    async fn log_attendance(&self) -> Result<()> {
-        let read = self.log.renew().await?;
-        let changes = self.review();
-        try_join_all(changes.iter().map(|(name, change)| self.log.write(&read, name, change))).await.map(drop)
+    /// Lets go of the groups that have no members, and returns those whose rosters must be logged.
+    fn review(&self) -> Vec<String> {
+        let Some(live) = &mut *self.live.lock() else { return Vec::new() };
+        live.warned_at.retain(|_, at| at.elapsed() < WARNING_INTERVAL);
+        for (name, group) in &mut live.groups {
+            self.dismiss_if_moved(name, &mut group.members);
+        }
+        live.groups.retain(|name, group| {
+            group.members.bytes() > 0 || !group.is_logged() || self.attendance_due(name, group).is_some()
+        });
+        live.bytes = live.groups.values().map(|group| group.members.bytes()).sum();
+        live.groups.iter().filter(|(_, group)| !group.is_logged()).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Lets go of the groups that are idle or have moved, and returns what must be logged of the others.
-    fn review(&self) -> Vec<(String, Stored)> {
-        let (mut changes, mut moved) = (Vec::new(), Vec::new());
-        if let Some(live) = &mut *self.live.lock() {
-            live.warned_at.retain(|_, at| at.elapsed() < WARNING_INTERVAL);
-            for (name, members) in std::mem::take(&mut live.groups) {
-                match self.log.read(&name, Stored::without_commits) {
-                    Some(group) if !group.claim.lets_work(self.log.client().origin()) => {
-                        moved.push(name.clone())
-                    }
-                    group => match group.and_then(|group| self.attendance(group, &members)) {
-                        Some(change) => changes.push((name.clone(), change)),
-                        None if members.bytes() == 0 => continue,
-                        None => {}
-                    },
-                }
-                live.groups.insert(name, members);
-            }
-            live.bytes = live.groups.values().map(Membership::bytes).sum();
+    async fn log_activities(&self, retired: &BTreeSet<Origin>) -> Result<()> {
+        if self.activities_due(retired).is_empty() {
+            return Ok(());
         }
-        moved.iter().for_each(|name| self.evict(name));
+        let read = self.log.renew().await?;
+        let changes = self.activities_due(retired);
+        join_all(changes.iter().map(|(name, change)| self.log.write(&read, name, change)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// What must be logged of the groups whose home is here, or is retired.
+    fn activities_due(&self, retired: &BTreeSet<Origin>) -> Vec<(String, Stored)> {
+        let Some(live) = &*self.live.lock() else { return Vec::new() };
+        let here = self.log.client().origin();
+        let mut changes = self.log.state().lapses(here, |name, group| {
+            !live.groups.contains_key(name)
+                && group.claim.other_home(here).is_none_or(|it| retired.contains(&it))
+        });
+        for (name, group) in &live.groups {
+            changes.extend(self.attendance_due(name, group).map(|change| (name.clone(), change)));
+        }
         changes
+    }
+
+    fn attendance_due(&self, name: &str, live: &LiveGroup) -> Option<Stored> {
+        let group = self.log.read(name, Stored::without_commits)?;
+        group.claim.lets_work(self.log.client().origin()).then(|| self.attendance(group, &live.members))?
     }
 
     /// The change that says whether a group has members, unless the log says so already.
     fn attendance(&self, mut group: Stored, members: &Membership) -> Option<Stored> {
-        let left_ms = group.activity.busy_until_ms.saturating_sub(now_ms());
+        let (activity, version) = (&mut group.activity, || self.log.next_version(group.claim.term));
         match members.is_empty() {
-            true if left_ms > 0 && members.bytes() == 0 => group.activity.busy_until_ms = now_ms(),
-            false if left_ms < BUSY_MS * 2 / 3 => {
-                group.activity.busy_until_ms = now_ms() + BUSY_MS;
-                group.activity.protocol_type = members.protocol_type().into();
+            true if activity.is_busy() && members.bytes() == 0 => activity.set_idle(version()),
+            false if !activity.is_busy() || activity.protocol_type != members.protocol_type() => {
+                activity.set_busy(version());
+                activity.protocol_type = members.protocol_type().into();
             }
             _ => return None,
         }
-        group.activity.version = self.log.next_version(group.claim.term);
         Some(group)
     }
 }

@@ -1,14 +1,16 @@
-//! Which shards of groups this broker coordinates. Each is loaded when it is first needed.
+//! Which shards of groups this broker coordinates. It loads each without waiting to be asked, since only a coordinator
+//! ends the sessions of members that have died, and lets their group go to another region.
 //!
 //! Brokers may disagree on that for a moment. The log then fences all but the last to begin.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
-use sennit::{Client, Retain, Shard, TopicError};
+use sennit::{Client, Origin, Retain, Shard, TopicError};
 use sennit_gateway::Host;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
@@ -18,13 +20,14 @@ use tracing::info;
 use super::coordinator::{Coordinator, unavailable};
 use super::log::{Log, SNAPSHOT_AFTER};
 use super::stored::EXPIRY;
+use super::takeover::is_retired;
 use super::{SHARDS, TOPIC, shard_numbered};
 use crate::broker::adjust;
 use crate::metadata::choose_coordinator;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// How often it loads the shards that no client has asked for, since their snapshots must be renewed too.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+/// How often it loads the shards that no client has asked for, and looks for retired regions.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Coordinators {
     host: Arc<dyn Host>,
@@ -32,11 +35,18 @@ pub struct Coordinators {
     client: Mutex<Option<Client>>,
     shards: [Mutex<Option<Arc<Coordinator>>>; SHARDS as usize],
     visited: [Mutex<Option<Arc<Log>>>; SHARDS as usize],
+    retired: Arc<parking_lot::Mutex<BTreeSet<Origin>>>,
 }
 
 impl Coordinators {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { host, client: Mutex::default(), shards: Default::default(), visited: Default::default() }
+        Self {
+            host,
+            client: Mutex::default(),
+            shards: Default::default(),
+            visited: Default::default(),
+            retired: Arc::default(),
+        }
     }
 
     pub async fn locate(&self, shard: Shard) -> Result<MetadataResponseBroker> {
@@ -53,6 +63,11 @@ impl Coordinators {
         if !leads(&client, &*self.host, shard) {
             return Err(ResponseError::NotCoordinator);
         }
+        // A broker that has been paused or cut off would otherwise fence its successor.
+        client.barrier().await.map_err(unavailable)?;
+        if !leads(&client, &*self.host, shard) {
+            return Err(ResponseError::NotCoordinator);
+        }
         if !has_topic(&client).await? {
             // A topic that is kept for ever would stop the bucket from deleting anything.
             client
@@ -62,7 +77,7 @@ impl Coordinators {
         }
         let coordinator =
             Arc::new(Coordinator::new(Log::take(&client, shard).await.map_err(unavailable)?.into()));
-        spawn_local(serve(self.host.clone(), shard, coordinator.clone()));
+        spawn_local(serve(self.host.clone(), shard, coordinator.clone(), self.retired.clone()));
         Ok(slot.insert(coordinator).clone())
     }
 
@@ -94,10 +109,22 @@ impl Coordinators {
     }
 
     pub async fn sweep(&self) {
-        loop {
+        while self.can_coordinate() {
             sleep(SWEEP_INTERVAL).await;
-            self.all().await.ok();
+            let all = self.all().await.unwrap_or_default();
+            let Some(client) = all.first().map(|coordinator| coordinator.log.client()) else { continue };
+            for origin in client.cluster().origins().filter(|origin| *origin != client.origin()) {
+                let is_known = self.retired.lock().contains(&origin);
+                if !is_known && is_retired(client, origin).await {
+                    self.retired.lock().insert(origin);
+                }
+            }
         }
+    }
+
+    /// Where tokens are required, the node's own client needs a certificate.
+    pub fn can_coordinate(&self) -> bool {
+        !self.host.requires_tokens() || self.host.tls().is_some()
     }
 
     async fn client(&self) -> Result<Client> {
@@ -109,7 +136,12 @@ impl Coordinators {
     }
 }
 
-async fn serve(host: Arc<dyn Host>, shard: Shard, coordinator: Arc<Coordinator>) {
+async fn serve(
+    host: Arc<dyn Host>,
+    shard: Shard,
+    coordinator: Arc<Coordinator>,
+    retired: Arc<parking_lot::Mutex<BTreeSet<Origin>>>,
+) {
     info!(shard = shard.number(), "coordinating Kafka groups");
     let ticks = async {
         while leads(coordinator.log.client(), &*host, shard) {
@@ -118,7 +150,7 @@ async fn serve(host: Arc<dyn Host>, shard: Shard, coordinator: Arc<Coordinator>)
         }
         bail!("their shard has another coordinator")
     };
-    if let Err(reason) = tokio::try_join!(ticks, coordinator.keep_up()).map(|((), ())| ()) {
+    if let Err(reason) = tokio::try_join!(ticks, coordinator.keep_up(&retired)).map(|((), ())| ()) {
         info!(shard = shard.number(), "no longer coordinating Kafka groups: {reason:#}");
     }
     coordinator.resign();

@@ -3,16 +3,17 @@
 //! A coordinator begins by appending a record with a tag, and guards all of its writes with that tag. So once its successor
 //! has read the shard, nothing more of its own can land. Its state comes only from reading, its own writes included.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sennit::{Bookmark, Client, Conditions, Entry, Origin, Reader, Session, Shard, Stamp, Start, Until};
 use sennit_wire::{GUARD_LEASE, Wire};
 use tracing::warn;
 
+use super::roster::{Roster, RosterId};
+use super::state::State;
 use super::stored::{Commit, PartitionName, Record, Stored, Version};
 
 const TAG: &str = "coordinator";
@@ -28,26 +29,20 @@ pub struct Log {
     shard: Shard,
     /// Of the record by which it became the coordinator. None for a visitor, which fences nobody.
     began: Option<Stamp>,
-    feed: tokio::sync::Mutex<Feed>,
+    reader: tokio::sync::Mutex<Reader>,
     marked_at: tokio::sync::Mutex<Option<Instant>>,
+    progress: Mutex<Progress>,
     state: Mutex<State>,
 }
 
-struct Feed {
-    reader: Reader,
-    /// It has read all that was acknowledged before this.
-    fresh_at: Instant,
-}
-
 #[derive(Default)]
-struct State {
-    groups: BTreeMap<String, Stored>,
-    bytes: usize,
-    /// The highest count in any version.
-    clock: u64,
-    /// What a successor would replay, and the time of the first of that.
+struct Progress {
+    /// It has read all that was acknowledged before this.
+    fresh_at: Option<Instant>,
+    /// What a successor would replay.
     replay_bytes: usize,
-    oldest: Option<SystemTime>,
+    /// When the first of that was written, and when it was read.
+    oldest: Option<(SystemTime, Instant)>,
     is_fenced: bool,
 }
 
@@ -65,16 +60,13 @@ impl Log {
     }
 
     async fn load(session: Session, shard: Shard, began: Option<Stamp>) -> Result<Self> {
-        let feed = Feed {
-            fresh_at: Instant::now(),
-            reader: session.read([shard], Start::Oldest, Until::End).await?,
-        };
         let log = Self {
+            reader: session.read([shard], Start::Oldest, Until::End).await?.into(),
             session,
             shard,
             began,
-            feed: feed.into(),
             marked_at: None.into(),
+            progress: Mutex::default(),
             state: Mutex::default(),
         };
         log.catch_up().await?;
@@ -89,17 +81,31 @@ impl Log {
     /// Concurrent calls share a read.
     pub async fn catch_up(&self) -> Result<Bookmark> {
         let called_at = Instant::now();
-        let mut feed = self.feed.lock().await;
-        if feed.fresh_at <= called_at {
-            let began_at = Instant::now();
-            feed.reader.resume(Until::End);
-            while let Some(entries) = feed.reader.next_batch().await.transpose()? {
+        let mut reader = self.reader.lock().await;
+        while self.progress.lock().fresh_at <= Some(called_at) {
+            let (began_at, had_begun) = (Instant::now(), self.progress.lock().oldest.is_some());
+            reader.resume(Until::End);
+            while let Some(entries) = reader.next_batch().await.transpose()? {
                 entries.iter().for_each(|entry| self.apply(entry));
             }
-            feed.fresh_at = began_at;
+            // Until its first entry a reader passes over trims, whose snapshots may lie beyond the end that it had found.
+            if had_begun || self.is_empty().await? {
+                self.progress.lock().fresh_at = Some(began_at);
+            }
         }
-        ensure!(!self.state.lock().is_fenced, "another broker has become the coordinator");
-        Ok(feed.reader.bookmark())
+        ensure!(!self.progress.lock().is_fenced, "another broker has become the coordinator");
+        Ok(reader.bookmark())
+    }
+
+    async fn is_empty(&self) -> Result<bool> {
+        let has_entries = self.progress.lock().oldest.is_some();
+        Ok(!has_entries && self.session.offsets([self.shard]).await?.kept == 0)
+    }
+
+    /// Whether it is known that no successor had begun so long ago.
+    pub fn was_coordinator_within(&self, age: Duration) -> bool {
+        let progress = self.progress.lock();
+        !progress.is_fenced && progress.fresh_at.is_some_and(|at| at.elapsed() < age)
     }
 
     /// Catches up for a [write](Self::write). A lease counts from an entry that its holder has read, so this makes one.
@@ -120,59 +126,63 @@ impl Log {
     }
 
     fn apply(&self, entry: &Entry) {
-        let state = &mut *self.state.lock();
-        state.replay_bytes += ENTRY_OVERHEAD_BYTES + entry.data.len();
-        state.oldest.get_or_insert(entry.time());
+        let mut progress = self.progress.lock();
+        progress.replay_bytes += ENTRY_OVERHEAD_BYTES + entry.data.len();
+        progress.oldest.get_or_insert_with(|| (entry.time(), Instant::now()));
         // A slice would hold on to all that was read with it.
         match Record::from_bytes(Bytes::copy_from_slice(&entry.data)) {
             Ok(Record::Coordinator) => {
                 let is_later = |began: Stamp| entry.origin() == began.origin() && entry.stamp > began;
-                state.is_fenced |= self.began.is_some_and(is_later);
+                progress.is_fenced |= self.began.is_some_and(is_later);
             }
-            Ok(Record::Group(name, mut group)) if group.is_sound() => {
-                state.clock = state.clock.max(group.activity.version.count);
-                if let Some(mut known) = state.groups.remove(&name) {
-                    state.bytes -= name.len() + known.bytes();
-                    if !known.has_expired(ms_of(entry.time())) {
-                        known.merge(*group);
-                        *group = known;
-                    }
-                }
-                state.bytes += name.len() + group.bytes();
-                state.groups.insert(name, *group);
-            }
+            Ok(record) if record.is_sound() => self.state().apply(record),
             _ if entry.data.is_empty() => {}
             _ => warn!(stamp = %entry.stamp, "passing over a malformed record of Kafka groups"),
         }
     }
 
+    /// No other method may be called while this is held.
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
     pub fn read<T>(&self, name: &str, read: impl FnOnce(&Stored) -> T) -> Option<T> {
-        self.state.lock().groups.get(name).filter(|group| !group.has_expired(now_ms())).map(read)
+        self.state().group(name).map(read)
     }
 
     pub fn last_commit(&self, group: &str, partition: &PartitionName) -> Option<(Version, Commit)> {
         self.read(group, |group| group.commits.get(partition).cloned()).flatten()
     }
 
-    pub fn names(&self) -> Vec<String> {
-        self.state.lock().groups.keys().cloned().collect()
-    }
-
     pub fn bytes(&self) -> usize {
-        self.state.lock().bytes
+        self.state().group_bytes()
     }
 
     pub fn next_version(&self, term: u64) -> Version {
-        let mut state = self.state.lock();
-        state.clock += 1;
-        Version { term, count: state.clock, origin: self.client().origin() }
+        self.state().next_version(term, self.client().origin())
     }
 
     /// Logs a change that was decided after a renewal gave `read`. It is leased, so it is refused once another region's
     /// claim could have gone unnoticed for long enough to be settled.
     pub async fn write(&self, read: &Bookmark, name: &str, change: &Stored) -> Result<()> {
+        self.append_leased(read, change.records(name, self.max_record_bytes()).collect()).await
+    }
+
+    /// Like [`Self::write`].
+    pub async fn write_roster(
+        &self,
+        read: &Bookmark,
+        name: &str,
+        id: RosterId,
+        roster: &Roster,
+    ) -> Result<()> {
+        let parts = roster.split(id, self.max_record_bytes());
+        self.append_leased(read, parts.map(|part| Record::Roster(name.into(), part)).collect()).await
+    }
+
+    async fn append_leased(&self, read: &Bookmark, records: Vec<Record>) -> Result<()> {
         let conditions = Conditions::new().guard(TAG).unless_changed(read).leased();
-        let outcome = self.append(self.encode(name, change), conditions).await;
+        let outcome = self.append(records, conditions).await;
         if outcome.is_err() {
             // A lane ends its leases whenever its replicas change, and some clients retry for only 300 ms.
             *self.marked_at.lock().await = None;
@@ -186,50 +196,40 @@ impl Log {
         Ok(self.client().hear_from(regions, Some(mark), linger).await?)
     }
 
+    /// A wrong wall clock can only bring a snapshot on.
     pub fn is_snapshot_due(&self) -> bool {
-        let (state, regions) = (self.state.lock(), self.client().cluster().regions.len());
-        let is_old = |time: SystemTime| time.elapsed().is_ok_and(|age| age > SNAPSHOT_AFTER);
-        state.replay_bytes > SNAPSHOT_AFTER_BYTES.max(2 * regions * state.bytes)
-            || state.oldest.is_some_and(is_old)
+        let threshold = 2 * self.client().cluster().regions.len() * self.state().snapshot_bytes();
+        let is_old = |(written, read): (SystemTime, Instant)| {
+            written.elapsed().unwrap_or_else(|ahead| ahead.duration()).max(read.elapsed()) > SNAPSHOT_AFTER
+        };
+        let progress = self.progress.lock();
+        progress.replay_bytes > SNAPSHOT_AFTER_BYTES.max(threshold) || progress.oldest.is_some_and(is_old)
     }
 
     /// Writes every group again, and trims what came before.
     pub async fn snapshot(&self) -> Result<()> {
         let read = self.catch_up().await?;
-        let (records, replaced_bytes, began_at) = {
-            let mut state = self.state.lock();
-            state.groups.retain(|_, group| !group.has_expired(now_ms()));
-            state.bytes = state.groups.iter().map(|(name, group)| name.len() + group.bytes()).sum();
-            let records = state.groups.iter().flat_map(|(name, group)| self.encode(name, group));
-            (records.collect(), state.replay_bytes, SystemTime::now())
-        };
+        let (replaced_bytes, began_at) =
+            (self.progress.lock().replay_bytes, (SystemTime::now(), Instant::now()));
+        let records = self.state().snapshot(self.max_record_bytes());
         self.append(records, Conditions::new().guard(TAG).unless_changed(&read)).await?;
         self.session.trim([self.shard], &read).await.context("cannot trim behind a snapshot")?;
-        let mut state = self.state.lock();
-        state.replay_bytes -= replaced_bytes;
-        state.oldest = Some(began_at);
+        let mut progress = self.progress.lock();
+        progress.replay_bytes -= replaced_bytes;
+        progress.oldest = Some(began_at);
         Ok(())
     }
 
-    fn encode(&self, name: &str, group: &Stored) -> Vec<Bytes> {
-        let parts = group.split(MAX_RECORD_BYTES.min(self.client().max_entry_bytes() as usize / 2));
-        parts.into_iter().map(|part| Record::Group(name.into(), part.into()).to_bytes()).collect()
+    fn max_record_bytes(&self) -> usize {
+        MAX_RECORD_BYTES.min(self.client().max_entry_bytes().div_ceil(2) as usize)
     }
 
-    async fn append(&self, records: Vec<Bytes>, conditions: Conditions) -> Result<()> {
+    async fn append(&self, records: Vec<Record>, conditions: Conditions) -> Result<()> {
         let mut outcomes = Vec::new();
         for record in records {
-            outcomes.push(self.session.submit_if([self.shard], record, &conditions).await);
+            outcomes.push(self.session.submit_if([self.shard], record.to_bytes(), &conditions).await);
         }
         futures::future::try_join_all(outcomes).await?;
         Ok(())
     }
-}
-
-pub fn now_ms() -> u64 {
-    ms_of(SystemTime::now())
-}
-
-fn ms_of(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

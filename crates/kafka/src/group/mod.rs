@@ -6,7 +6,9 @@
 //! | Module | Its question |
 //! |---|---|
 //! | `membership` | Who is in a group, and when is it rebalanced? |
-//! | `stored`, `log` | What is kept of a group, and how are coordinators fenced? |
+//! | `stored`, `roster` | What is kept of a group, and of its members? |
+//! | `state` | When is a group idle, and when does it expire? |
+//! | `log` | How is that read and written, and how are coordinators fenced? |
 //! | `takeover` | How does a group come to this region? |
 //! | `coordinator`, `coordinators` | Who holds a shard's groups, and what does it log? |
 //! | `offsets` | What does a commit mean, here and in another region? |
@@ -18,6 +20,8 @@ mod filter;
 mod log;
 mod membership;
 mod offsets;
+mod roster;
+mod state;
 mod stored;
 mod takeover;
 
@@ -131,9 +135,8 @@ fn code_of<T>(outcome: &Result<T, ResponseError>) -> i16 {
 }
 
 async fn find_coordinator(caller: &Caller, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
-    let host = &caller.broker.host;
     let (error, reason) = match (request.key_type, authorize(caller, &request.key, Access::Read)) {
-        (GROUP_KEY, Ok(())) if host.requires_tokens() && host.tls().is_none() => {
+        (GROUP_KEY, Ok(())) if !caller.broker.groups.can_coordinate() => {
             (ResponseError::InvalidRequest, "a cluster that has tokens needs TLS too, for groups".into())
         }
         (GROUP_KEY, Ok(())) => match caller.broker.groups.locate(shard_of(&request.key)).await {
@@ -170,16 +173,13 @@ async fn join(
 }
 
 async fn sync(caller: &Caller, request: SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {
-    let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
-    let answer = coordinator.with_members(&request.group_id, |members, now| members.sync(&request, now))?;
-    answer.await.or(Err(ResponseError::NotCoordinator))
+    coordinator_of(caller, &request.group_id, Access::Write).await?.sync(&request).await
 }
 
 async fn heartbeat(caller: &Caller, request: HeartbeatRequest) -> Result<(), ResponseError> {
     let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
     let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
-    coordinator
-        .with_members(&request.group_id, |members, now| members.heartbeat(who, request.generation_id, now))
+    coordinator.heartbeat(&request.group_id, who, request.generation_id).await
 }
 
 async fn leave(caller: &Caller, request: LeaveGroupRequest) -> Result<LeaveGroupResponse, ResponseError> {
@@ -198,6 +198,8 @@ async fn leave(caller: &Caller, request: LeaveGroupRequest) -> Result<LeaveGroup
             MemberResponse::default().with_member_id(member.member_id).with_error_code(code_of(&outcome));
         members.push(response.with_group_instance_id(member.group_instance_id));
     }
+    // If this fails, the next coordinator only waits for their sessions to end.
+    coordinator.log_roster(&request.group_id).await.ok();
     Ok(LeaveGroupResponse::default().with_members(members))
 }
 
@@ -228,9 +230,8 @@ async fn list(caller: &Caller, request: ListGroupsRequest) -> Result<ListGroupsR
     let mut groups = Vec::new();
     for coordinator in caller.broker.groups.all().await? {
         coordinator.catch_up().await?;
-        for name in
-            coordinator.log.names().into_iter().filter(|name| authorize(caller, name, Access::Read).is_ok())
-        {
+        let names = coordinator.log.state().names();
+        for name in names.into_iter().filter(|name| authorize(caller, name, Access::Read).is_ok()) {
             if let Some(group) = coordinator.describe(&name).filter(is_wanted) {
                 let listed = ListedGroup::default().with_group_id(GroupId(name.into()));
                 groups

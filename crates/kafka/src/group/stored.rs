@@ -4,19 +4,22 @@
 //! regions agree whatever order they have them in. A snapshot is just every group's state, written again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use sennit::machine::Claim;
 use sennit::{Bookmark, Origin};
 use sennit_wire::Wire;
 
-/// A group is forgotten once it has had no member and no commit for this long.
+use super::roster::RosterPart;
+
+/// A group is deleted once it has had no member and no commit for this long.
 pub const EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
 /// What a group or a commit is reckoned to take, besides its text.
 const OVERHEAD_BYTES: usize = 128;
 /// No count gets this far by itself.
 const MAX_COUNT: u64 = 1 << 62;
+const BUSY: u64 = u64::MAX;
 
 #[derive(Wire)]
 pub enum Record {
@@ -25,6 +28,14 @@ pub enum Record {
     Coordinator,
     #[wire(tag = 1)]
     Group(String, Box<Stored>),
+    #[wire(tag = 2)]
+    Roster(String, RosterPart),
+    /// In a snapshot: for how long a group has had no activity after that of this version.
+    #[wire(tag = 3)]
+    Idle { name: String, since: Version, ms: u64 },
+    /// In a snapshot: what is left of the groups that have been forgotten.
+    #[wire(tag = 4)]
+    Floor { first_term: u64, clock: u64 },
 }
 
 /// A topic's name, and the index of one of its partitions.
@@ -50,8 +61,8 @@ pub struct Version {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct Activity {
     pub version: Version,
-    /// Until then, no other region asks for the group. Clocks that differ can only make it move sooner or later.
-    pub busy_until_ms: u64,
+    /// [`BUSY`], or else a time. Only release 0.5.0 reads that, and it expires the group by it.
+    busy_until_ms: u64,
     pub protocol_type: String,
 }
 
@@ -62,6 +73,36 @@ pub struct Commit {
     pub metadata: String,
     /// The same place for any region, encoded. None if the partition had no such offset.
     pub bookmark: Option<Bytes>,
+}
+
+impl Record {
+    /// Whether one that was read from the log can be used.
+    pub fn is_sound(&self) -> bool {
+        match self {
+            Self::Coordinator | Self::Idle { .. } => true,
+            Self::Group(_, it) => {
+                it.claim.is_sound() && it.claim.term.max(it.activity.version.count) < MAX_COUNT
+            }
+            Self::Roster(_, part) => part.id.1 < MAX_COUNT,
+            Self::Floor { first_term, clock } => *first_term.max(clock) < MAX_COUNT,
+        }
+    }
+}
+
+impl Activity {
+    /// No other region's client asks for a busy group. It stays so until its home logs that it is idle.
+    pub fn is_busy(&self) -> bool {
+        self.busy_until_ms == BUSY
+    }
+
+    pub fn set_busy(&mut self, version: Version) {
+        (self.version, self.busy_until_ms) = (version, BUSY);
+    }
+
+    pub fn set_idle(&mut self, version: Version) {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        (self.version, self.busy_until_ms) = (version, now_ms);
+    }
 }
 
 impl Stored {
@@ -75,15 +116,6 @@ impl Stored {
 
     pub fn is_deleted(&self) -> bool {
         self.activity.version <= self.deleted
-    }
-
-    pub fn has_expired(&self, now_ms: u64) -> bool {
-        now_ms.saturating_sub(self.activity.busy_until_ms) > EXPIRY.as_millis() as u64
-    }
-
-    /// Whether one that was read from the log can be used.
-    pub fn is_sound(&self) -> bool {
-        self.claim.is_sound() && self.claim.term < MAX_COUNT && self.activity.version.count < MAX_COUNT
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -104,8 +136,12 @@ impl Stored {
         OVERHEAD_BYTES + self.commits.iter().map(|(name, (_, commit))| commit.bytes(name)).sum::<usize>()
     }
 
+    pub fn records(&self, name: &str, max_bytes: usize) -> impl Iterator<Item = Record> {
+        self.split(max_bytes).into_iter().map(|part| Record::Group(name.into(), part.into()))
+    }
+
     /// Parts that merge into this. Each has one commit, or commits of at most so many bytes.
-    pub fn split(&self, max_bytes: usize) -> Vec<Self> {
+    fn split(&self, max_bytes: usize) -> Vec<Self> {
         let (mut parts, mut part, mut bytes) = (Vec::new(), self.without_commits(), 0);
         for (name, (version, commit)) in &self.commits {
             if bytes > 0 && bytes + commit.bytes(name) > max_bytes {

@@ -1,19 +1,21 @@
 //! Moving a group to this region, by [the rule](sennit::machine::Claim) that native groups follow.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use sennit::machine::{Home, LEASE_WAIT};
-use sennit::{Bookmark, Client, GroupError, TopicError};
+use sennit::machine::{Claim, Home, LEASE_WAIT};
+use sennit::{Bookmark, Client, GroupError, Origin, TopicError};
+use tokio::time::sleep;
 
-use super::log::{Log, now_ms};
+use super::log::Log;
 use super::stored::Stored;
 use super::{TOPIC, shard_of};
 
 /// A move takes four steps, and two more for each rival.
 const MAX_STEPS: usize = 16;
-/// How long a region that has asked for a group has for a member to join, before another may ask.
-const GRACE_MS: u64 = 15_000;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Beyond their sessions, how long a move waits for members to stop. A change of their coordinator renews those.
+const STOP_MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mover {
@@ -50,8 +52,8 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
         }
         if let (Mover::Client, Some(other)) = (mover, claim.other_home(here)) {
             let region = client.region_name(other);
-            ensure!(group.activity.busy_until_ms <= now_ms(), "it works in {region}");
-            if claim.is_reserved() && client.hear_from(&[other], None, Duration::ZERO).await.is_err() {
+            ensure!(!group.activity.is_busy(), "it works in {region}");
+            if claim.is_reserved() && !is_retired(client, other).await {
                 bail!("an operator has moved it to {region}");
             }
         }
@@ -69,6 +71,9 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
                     log.hear_from(&request.awaited(), LEASE_WAIT).await?;
                 }
                 log.hear_from(&request.awaited(), Duration::ZERO).await?;
+                if request == claim {
+                    await_members(log, name, claim, mover).await?;
+                }
                 heard = Some(claim);
                 continue;
             }
@@ -81,8 +86,34 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
     Err(GroupError::TimedOut.into())
 }
 
+/// Waits until the regions that the request awaits have logged that their members have stopped, or the request has lost.
+/// A roster is leased like a commit, so none can have gained a member that this region has yet to hear of.
+async fn await_members(log: &Log, name: &str, request: Claim, mover: Mover) -> Result<()> {
+    let began_at = Instant::now();
+    for origin in request.awaited() {
+        loop {
+            let read = log.renew().await?;
+            let group = log.read(name, Stored::without_commits).filter(|group| group.claim == request);
+            let session = log.state().rosters().get(name).and_then(|it| it.longest_session(origin));
+            let Some((group, session)) = group.zip(session) else { break };
+            if is_retired(log.client(), origin).await {
+                break;
+            }
+            // Otherwise the group would become idle, and their region could ask for it back.
+            log_claim(log, &read, name, group).await?;
+            let may_wait = mover == Mover::Operator && began_at.elapsed() < session + STOP_MARGIN;
+            ensure!(may_wait, "its members in {} have yet to stop", log.client().region_name(origin));
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+pub async fn is_retired(client: &Client, origin: Origin) -> bool {
+    client.hear_from(&[origin], None, Duration::ZERO).await.is_ok()
+}
+
 pub async fn log_claim(log: &Log, read: &Bookmark, name: &str, mut group: Stored) -> Result<()> {
-    group.activity.version = log.next_version(group.claim.term);
-    group.activity.busy_until_ms = now_ms() + GRACE_MS;
+    group.activity.set_busy(log.next_version(group.claim.term));
     log.write(read, name, &group).await
 }

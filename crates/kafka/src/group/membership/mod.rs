@@ -1,9 +1,12 @@
 //! One group's members, by Kafka's classic protocol. It does no I/O, and is told the time.
 //!
 //! A rebalance has two rounds. Every member joins, which begins a **generation**. Then one of them, the leader, gives each
-//! an assignment, which is opaque here. None of this is stored, so a new coordinator has all members join again.
+//! an assignment.
 
-use std::collections::BTreeMap;
+mod consumer;
+mod logged;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -35,6 +38,8 @@ pub struct Membership {
     members: BTreeMap<String, Member>,
     /// Ids that were handed out, and when each lapses unless its member joins (KIP-394).
     offered: BTreeMap<String, Instant>,
+    /// It rises with each change that the next coordinator must know of.
+    revision: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -60,6 +65,11 @@ struct Member {
     /// With the metadata of each, most preferred first.
     protocols: Vec<(String, Bytes)>,
     assignment: Bytes,
+    /// The group has gone to another region, and it has yet to be told.
+    is_dismissed: bool,
+    /// It is known only from the last coordinator's roster. Its commits then renew no session, since a client that has
+    /// given its session up still sends those that were waiting.
+    is_inherited: bool,
     heard_at: Instant,
     waiting: Option<Waiting>,
 }
@@ -102,6 +112,10 @@ impl Membership {
         &self.protocol_type
     }
 
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
     pub fn join(
         &mut self,
         request: &JoinGroupRequest,
@@ -114,7 +128,7 @@ impl Membership {
         let (id, old_id) = match request.member_id.as_str() {
             "" => (joiner.new_id, instance.and_then(|instance| self.id_of(instance))),
             id if instance.is_none() && self.offered.contains_key(id) => (id.to_owned(), None),
-            id => self.find(Identity { id, instance }).map(|_| (id.to_owned(), Some(id.to_owned())))?,
+            id => self.find(Identity { id, instance }, now).map(|_| (id.to_owned(), Some(id.to_owned())))?,
         };
         self.offered.remove(&id);
         self.check_admissible(&member, &request.protocol_type, old_id.as_deref())?;
@@ -133,7 +147,13 @@ impl Membership {
                 ResponseError::RebalanceInProgress
             });
             keeps_generation = match self.phase {
-                Phase::Stable if has_restarted => member.metadata(&self.protocol).is_some(),
+                Phase::Stable if has_restarted => {
+                    let subscriptions = member.metadata(&self.protocol).zip(old.metadata(&self.protocol));
+                    request.protocol_type.as_str() == self.protocol_type
+                        && subscriptions.is_some_and(|(new, old)| {
+                            consumer::has_same_topics(&self.protocol_type, new, old)
+                        })
+                }
                 // The leader joins again when it wants to assign anew.
                 Phase::Stable => id != self.leader && member.protocols == old.protocols,
                 _ => false,
@@ -141,12 +161,13 @@ impl Membership {
             member.assignment = old.assignment;
         }
         if keeps_generation {
-            // A leader that has restarted is told its old id, so that it does not assign.
-            sender.send(self.joined(&id)).ok();
+            // A leader that has restarted must know that it leads, since only a leader watches for new partitions.
             if old_id.as_ref() == Some(&self.leader) {
                 self.leader = id.clone();
             }
-            self.members.insert(id, member);
+            self.members.insert(id.clone(), member);
+            self.revision += 1;
+            sender.send(self.joined(&id)).ok();
         } else {
             member.waiting = Some(Waiting::Join(sender));
             self.protocol_type = request.protocol_type.to_string();
@@ -164,8 +185,12 @@ impl Membership {
     ) -> Result<Receiver<SyncGroupResponse>, ResponseError> {
         let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
         self.heartbeat(who, request.generation_id, now)?;
+        if self.phase == Phase::Stable && who.id == self.leader && self.is_outdated_by(request) {
+            self.rebalance(now, Duration::ZERO);
+            return Err(ResponseError::RebalanceInProgress);
+        }
         let (sender, receiver) = oneshot::channel();
-        let member = self.find(who)?;
+        let member = self.find(who, now)?;
         member.refuse(ResponseError::RebalanceInProgress);
         member.waiting = Some(Waiting::Sync(sender));
         if self.phase != Phase::Stable && who.id == self.leader {
@@ -175,6 +200,7 @@ impl Membership {
                 }
             }
             self.phase = Phase::Stable;
+            self.revision += 1;
         }
         if self.phase == Phase::Stable {
             let response = SyncGroupResponse::default()
@@ -191,7 +217,8 @@ impl Membership {
     }
 
     pub fn heartbeat(&mut self, who: Identity, generation: i32, now: Instant) -> Result<(), ResponseError> {
-        self.hear(who, generation, now)?;
+        let member = self.find_in(who, generation, now)?;
+        (member.heard_at, member.is_inherited) = (now, false);
         match self.phase {
             Phase::Joining { .. } => Err(ResponseError::RebalanceInProgress),
             _ => Ok(()),
@@ -208,7 +235,10 @@ impl Membership {
         if generation < 0 && self.is_empty() {
             return Ok(());
         }
-        self.hear(who, generation, now)?;
+        let member = self.find_in(who, generation, now)?;
+        if !member.is_inherited {
+            member.heard_at = now;
+        }
         match self.phase {
             Phase::Syncing { .. } => Err(ResponseError::RebalanceInProgress),
             _ => Ok(()),
@@ -221,23 +251,41 @@ impl Membership {
             Identity { id: "", instance: Some(instance) } => self.id_of(instance).unwrap_or_default(),
             _ => who.id.to_owned(),
         };
-        self.find(Identity { id: &id, ..who })?.refuse(ResponseError::UnknownMemberId);
-        self.members.remove(&id);
-        self.rebalance(now, Duration::ZERO);
+        self.find(Identity { id: &id, ..who }, now)?.refuse(ResponseError::UnknownMemberId);
+        self.remove_if(now, |other, _| other == id);
         Ok(())
+    }
+
+    /// Ends every membership. A member that is not waiting for an answer may still be working, so it stays until it has
+    /// called in and been told, or its session has ended. Returns whether there was any to end.
+    pub fn dismiss(&mut self, now: Instant) -> bool {
+        if self.members.values().all(|member| member.is_dismissed) {
+            return false;
+        }
+        let mut told = BTreeSet::new();
+        for (id, member) in &mut self.members {
+            told.extend(member.waiting.is_some().then(|| id.clone()));
+            member.refuse(ResponseError::UnknownMemberId);
+            member.is_dismissed = true;
+        }
+        self.members.retain(|id, _| !told.contains(id));
+        self.revision += 1;
+        self.rebalance(now, Duration::ZERO);
+        true
+    }
+
+    /// Fails unless it is still a member.
+    pub fn check(&mut self, who: Identity, now: Instant) -> Result<(), ResponseError> {
+        self.find(who, now).map(drop)
     }
 
     /// Drops the members that have been silent for too long, or that a round has waited for until its deadline.
     pub fn tick(&mut self, now: Instant) {
         self.offered.retain(|_, lapses_at| now < *lapses_at);
         let is_overdue = matches!(self.phase, Phase::Joining { deadline, .. } | Phase::Syncing { deadline } if deadline <= now);
-        let before = self.members.len();
-        self.members.retain(|_, member| {
-            member.waiting.is_some() || !is_overdue && now < member.heard_at + member.session_timeout
+        self.remove_if(now, |_, member| {
+            member.waiting.is_none() && (is_overdue || now >= member.heard_at + member.session_timeout)
         });
-        if self.members.len() < before {
-            self.rebalance(now, Duration::ZERO);
-        }
         self.begin_generation_if_ready(now);
     }
 
@@ -273,21 +321,45 @@ impl Membership {
             .map(|(id, _)| id.clone())
     }
 
-    fn find(&mut self, who: Identity) -> Result<&mut Member, ResponseError> {
+    /// A member that was dismissed is removed, since the error tells it so.
+    fn find(&mut self, who: Identity, now: Instant) -> Result<&mut Member, ResponseError> {
         if who.instance.and_then(|instance| self.id_of(instance)).is_some_and(|id| id != who.id) {
             return Err(ResponseError::FencedInstanceId);
+        }
+        if self.members.get(who.id).is_some_and(|member| member.is_dismissed) {
+            self.remove_if(now, |id, _| id == who.id);
         }
         self.members.get_mut(who.id).ok_or(ResponseError::UnknownMemberId)
     }
 
-    fn hear(&mut self, who: Identity, generation: i32, now: Instant) -> Result<(), ResponseError> {
-        let is_current = generation == self.generation;
-        let member = self.find(who)?;
-        if !is_current {
-            return Err(ResponseError::IllegalGeneration);
+    fn remove_if(&mut self, now: Instant, is_gone: impl Fn(&str, &Member) -> bool) {
+        let before = self.members.len();
+        self.members.retain(|id, member| !is_gone(id, member));
+        if self.members.len() < before {
+            self.revision += 1;
+            self.rebalance(now, Duration::ZERO);
         }
-        member.heard_at = now;
-        Ok(())
+    }
+
+    /// Whether a leader that has restarted would hand out other partitions than the members have.
+    fn is_outdated_by(&self, request: &SyncGroupRequest) -> bool {
+        let given =
+            BTreeMap::from_iter(request.assignments.iter().map(|it| (it.member_id.as_str(), &it.assignment)));
+        let wanted = |id: &String| given.get(id.as_str()).copied().cloned().unwrap_or_default();
+        let (wanted, held): (Vec<_>, Vec<_>) =
+            self.members.iter().map(|(id, member)| (wanted(id), member.assignment.clone())).unzip();
+        !given.is_empty() && !consumer::has_same_partitions(&self.protocol_type, &wanted, &held)
+    }
+
+    fn find_in(
+        &mut self,
+        who: Identity,
+        generation: i32,
+        now: Instant,
+    ) -> Result<&mut Member, ResponseError> {
+        let is_current = generation == self.generation;
+        let member = self.find(who, now)?;
+        if is_current { Ok(member) } else { Err(ResponseError::IllegalGeneration) }
     }
 
     /// Keeps the invariant that some protocol is known to every member.
@@ -332,12 +404,11 @@ impl Membership {
         }
         let (id, leader) = (self.members.get_key_value(&self.leader).or(self.members.first_key_value()))
             .expect("a group with no members is not rebalancing");
-        let is_shared = |name: &&String| self.members.values().all(|member| member.metadata(name).is_some());
-        let protocol = leader.protocols.iter().map(|(name, _)| name).find(is_shared);
-        self.protocol = protocol.expect("members share a protocol").clone();
+        self.protocol = self.shared_protocol(leader).expect("members share a protocol").clone();
         self.phase = Phase::Syncing { deadline: now + leader.rebalance_timeout };
         self.leader = id.clone();
         self.generation = self.generation % i32::MAX + 1;
+        self.revision += 1;
         let responses: Vec<_> = self.members.keys().map(|id| self.joined(id)).collect();
         for (member, response) in self.members.values_mut().zip(responses) {
             (member.heard_at, member.assignment) = (now, Bytes::new());
@@ -345,6 +416,12 @@ impl Membership {
                 sender.send(response).ok();
             }
         }
+    }
+
+    /// The member's favourite among those that all know.
+    fn shared_protocol<'a>(&self, member: &'a Member) -> Option<&'a String> {
+        let is_shared = |name: &&String| self.members.values().all(|other| other.metadata(name).is_some());
+        member.protocols.iter().map(|(name, _)| name).find(is_shared)
     }
 
     fn joined(&self, id: &str) -> JoinGroupResponse {
@@ -393,6 +470,8 @@ impl Member {
                 .map_or(session_timeout, Duration::from_millis),
             protocols: protocols.collect(),
             assignment: Bytes::new(),
+            is_dismissed: false,
+            is_inherited: false,
             heard_at: now,
             waiting: None,
         })

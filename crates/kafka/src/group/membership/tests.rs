@@ -81,6 +81,10 @@ impl Group {
         self.members.admit_commit(who(id), generation, self.now)
     }
 
+    fn fail_over(&mut self) {
+        self.members = Membership::restore(self.members.roster().encoded, self.now).unwrap();
+    }
+
     fn wait(&mut self, seconds: u64) {
         self.now += Duration::from_secs(seconds);
         self.members.tick(self.now);
@@ -170,4 +174,57 @@ fn a_join_that_is_refused_or_only_offered_an_id_disturbs_nobody() {
     assert_eq!(group.heartbeat("a", 2), Ok(()));
     group.rejoin("c");
     assert_eq!(group.heartbeat("a", 2), Err(RebalanceInProgress));
+}
+
+#[test]
+fn a_successor_goes_on_with_the_same_generation_and_waits_for_silent_members() {
+    let mut group = Group::stable();
+    group.fail_over();
+    assert_eq!((group.heartbeat("b", 2), group.commit("", -1)), (Ok(()), Err(UnknownMemberId)));
+    assert_eq!(group.sync("b", 2).try_recv().unwrap().assignment, "b");
+    let mut joining = group.add("c", None);
+    group.rejoin("b");
+    group.wait(SESSION_S - 1);
+    assert!(joining.try_recv().is_err());
+    assert_eq!(group.commit("a", 2), Ok(()));
+    group.wait(1);
+    assert_eq!(joining.try_recv().unwrap().generation_id, 3);
+    group.fail_over();
+    assert_eq!(group.heartbeat("c", 3), Err(RebalanceInProgress));
+}
+
+#[test]
+fn a_dismissed_member_stays_in_the_roster_until_it_is_told_or_its_session_ends() {
+    let mut group = Group::stable();
+    assert!(group.members.dismiss(group.now));
+    group.fail_over();
+    assert_eq!(group.heartbeat("a", 2), Err(UnknownMemberId));
+    group.wait(SESSION_S - 1);
+    assert_eq!(group.members.describe().members.len(), 1);
+    assert_eq!(group.members.roster().longest_session.as_secs(), SESSION_S);
+    group.wait(1);
+    assert_eq!(group.members.roster().longest_session, Duration::ZERO);
+}
+
+#[test]
+fn a_static_leader_that_restarts_leads_and_rebalances_only_for_other_topics_or_partitions() {
+    let mut group = Group { members: Membership::default(), now: Instant::now() };
+    let mut restart = |id: &'static str, topic: u8, partition: u8| {
+        // What follows the topics changes with each restart.
+        let subscription = [&[0, 1, 0, 0, 0, 1, 0, 1, topic], id.as_bytes()].concat();
+        let assignment = [&subscription[..9], &[0, 0, 0, 1, 0, 0, 0, partition], id.as_bytes()].concat();
+        let mut join = request("", &["range"]).with_group_instance_id(Some("host".into()));
+        join.protocols[0].metadata = subscription.into();
+        let joined = group.members.join(&join, joiner(id), group.now).unwrap().try_recv().unwrap();
+        assert_eq!((joined.leader.as_str(), joined.members.len()), (id, 1));
+        let given = SyncGroupRequestAssignment::default()
+            .with_member_id(id.into())
+            .with_assignment(assignment.into());
+        let sync =
+            SyncGroupRequest::default().with_member_id(id.into()).with_generation_id(joined.generation_id);
+        (joined.generation_id, group.members.sync(&sync.with_assignments(vec![given]), group.now).err())
+    };
+    assert_eq!([restart("a", b'x', 0), restart("b", b'x', 0)], [(1, None); 2]);
+    assert_eq!(restart("c", b'y', 0), (2, None));
+    assert_eq!(restart("d", b'y', 1), (2, Some(RebalanceInProgress)));
 }

@@ -1,0 +1,87 @@
+//! A membership as its [roster](Roster), from which the next coordinator goes on.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use sennit_wire::Wire;
+
+use super::{Member, Membership, Phase};
+use crate::group::roster::Roster;
+
+#[derive(Wire)]
+struct Logged {
+    is_stable: bool,
+    generation: u32,
+    protocol_type: String,
+    protocol: String,
+    leader: String,
+    members: Vec<LoggedMember>,
+}
+
+#[derive(Wire)]
+struct LoggedMember {
+    id: String,
+    instance: Option<String>,
+    client_id: String,
+    session_timeout_ms: u32,
+    rebalance_timeout_ms: u32,
+    protocols: Vec<(String, Bytes)>,
+    assignment: Bytes,
+    is_dismissed: bool,
+}
+
+impl Membership {
+    pub fn roster(&self) -> Roster {
+        let log = |(id, member): (&String, &Member)| LoggedMember {
+            id: id.clone(),
+            instance: member.instance.clone(),
+            client_id: member.client_id.clone(),
+            session_timeout_ms: member.session_timeout.as_millis() as u32,
+            rebalance_timeout_ms: member.rebalance_timeout.as_millis() as u32,
+            protocols: member.protocols.clone(),
+            assignment: member.assignment.clone(),
+            is_dismissed: member.is_dismissed,
+        };
+        let logged = Logged {
+            is_stable: self.phase == Phase::Stable,
+            generation: self.generation as u32,
+            protocol_type: self.protocol_type.clone(),
+            protocol: self.protocol.clone(),
+            leader: self.leader.clone(),
+            members: self.members.iter().map(log).collect(),
+        };
+        let longest_session = self.members.values().map(|it| it.session_timeout).max().unwrap_or_default();
+        Roster { encoded: logged.to_bytes(), longest_session }
+    }
+
+    /// Every member counts as heard at `heard_at`, and a rebalance that was under way begins again. None if it is malformed.
+    pub fn restore(encoded: Bytes, heard_at: Instant) -> Option<Self> {
+        let Logged { is_stable, generation, protocol_type, protocol, leader, members } =
+            Logged::from_bytes(encoded).ok()?;
+        let mut all =
+            Self { generation: generation as i32, protocol_type, protocol, leader, ..Self::default() };
+        for logged in members {
+            let member = Member {
+                instance: logged.instance,
+                client_id: logged.client_id,
+                session_timeout: Duration::from_millis(logged.session_timeout_ms.into()),
+                rebalance_timeout: Duration::from_millis(logged.rebalance_timeout_ms.into()),
+                protocols: logged.protocols,
+                assignment: logged.assignment,
+                is_dismissed: logged.is_dismissed,
+                is_inherited: true,
+                heard_at,
+                waiting: None,
+            };
+            all.members.insert(logged.id, member);
+        }
+        if let Some((_, member)) = all.members.first_key_value() {
+            all.shared_protocol(member)?;
+        }
+        all.rebalance(heard_at, Duration::ZERO);
+        if is_stable && !all.is_empty() {
+            all.phase = Phase::Stable;
+        }
+        Some(all)
+    }
+}
