@@ -9,6 +9,6 @@ One that had been stored, and whose answer was lost, was then not known as a rep
 
 **Fix.** If the batch before it on the connection has not succeeded, a batch that leaves a gap gets the retriable `NOT_ENOUGH_REPLICAS`.
 
-**What remains.** librdkafka also takes a new epoch after a final refusal ([BUG-2601](bug-2601-a-raise-made-kafka-producers-store-records-twice.md)), such as that of a misplaced key. No broker can know its repeats then.
+**What remains.** librdkafka also takes a new epoch after a final refusal ([BUG-2601](bug-2601-a-raise-made-kafka-producers-store-records-twice.md)), such as that of a misplaced key. [BUG-3057](bug-3057-a-renumbered-batch-was-stored-twice.md) has the fix for that.
 
 **Test.** `test_a_batch_behind_a_refused_one_is_only_told_to_try_again`, and mutant 2606.

@@ -1,16 +1,23 @@
 # BUG-2781: a per-key group got effects before their causes
 
-2027-01-08. Severity: high. Status: **open**.
+2027-01-09. Severity: high. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In [one run of the audit](520-the-last-audit-of-0.5.0.md#the-wrong-order), such a group committed 19 payments before their orders. An independent test of Kafka's producers then showed it with no fault and no move.
 
-**What happens.** A `per-key` group can get a key's entries out of order, if its topics get more shards while Kafka's producers are running.
+**Cause.** A group parts a class of shards once it has passed a raise, since no later entry is placed by the old count. But a broker went on storing keys on their old shards ([BUG-2601](bug-2601-a-raise-made-kafka-producers-store-records-twice.md)). Lax topics had no check at all.
 
-**How to avoid it.** Stop Kafka's producers before you raise a count, or keep the group's default order.
+**Fix.** The broker's client sends such a run only in a **loose period**, which it asks the epoch lane for. A fence begins the period, and another ends it five to ten minutes later. Other regions fence before they admit its entries.
+A group keeps each key's shards with one member until it has passed the end. The period's stride is the widest that its keys allow, so a raise from 8 to 16 leaves a group 8 members.
 
-**How it showed.** In [one run of the audit](520-the-last-audit-of-0.5.0.md#the-wrong-order), such a group committed 19 payments before their orders.
+**Rejected.**
 
-**Cause.** It is not traced. A Kafka producer can put a key on its old shard after a raise ([BUG-2601](bug-2601-a-raise-made-kafka-producers-store-records-twice.md)), which fits the one record that the audit named.
-But the run also forced the group to move, so a fault in the group is not ruled out.
+- A record cannot be moved, since it must be at the partition and offset that are acknowledged.
+- It cannot be refused: see [BUG-3052](bug-3052-a-raise-lost-records-of-kafkajs.md).
+- A fixed time of grace fails for a producer that was idle, and keeping the old stride for ever defeats the raise.
 
-**Test.** `kafka_clients.py 40 --outages` showed it once, on `419f8a18`. Six short runs with more raises did not. It has no script in the simulator.
+**The cost.** Each period takes two fences, at which appends by key pause for a few round trips. Its first run needs the epoch lane. A raised lax topic whose producers use another hash than murmur2 has one period after another.
+A topic's definition has a new trailing field.
+
+**Not shown.** The audit's run also forced its group to move. That run was not repeated, so a second cause there is not ruled out.
+
+**Tests.** `a_group_keeps_the_order_of_keys_that_a_gateway_places_by_an_older_count`, and mutant 2781.

@@ -79,7 +79,7 @@ def test_a_misplaced_key_is_refused_with_the_setting_that_mends_it(cluster):
 
 
 @pytest.mark.parametrize("is_idempotent", [True, False])
-def test_an_idle_producer_learns_of_a_raise_from_its_first_refusal(cluster, is_idempotent):
+def test_an_idle_producer_goes_on_through_raises(cluster, is_idempotent):
     topic = cluster.create_topic(1)
     settings = {"partitioner": "murmur2_random", "enable.idempotence": is_idempotent}
     producer = Producer({"bootstrap.servers": cluster.bootstrap()} | settings)
@@ -102,6 +102,7 @@ def test_an_idle_producer_learns_of_a_raise_from_its_first_refusal(cluster, is_i
         cluster.run("topic", "resize", topic, "--shards", shards)
         time.sleep(2)  # The broker must hear of the raise before the producer does.
         place_keys(producer)
+        producer.list_topics(topic)
         assert place_keys(producer) == place_keys(Producer({"bootstrap.servers": cluster.bootstrap()} | settings))
     assert len(cluster.read(topic)) == 7 * 40
 
@@ -113,7 +114,6 @@ def test_a_batch_that_was_placed_before_a_raise_is_stored_once_where_its_keys_re
     assert broker.produce(topic, first) == (0, 0)
     cluster.run("topic", "resize", topic, "--shards", "16")
     time.sleep(2)  # The broker must hear of the raise.
-    assert broker.produce(topic, first) == (KafkaError.NOT_LEADER_FOR_PARTITION, -1)
     assert [broker.produce(topic, it) for it in [first, second]] == [(0, 0), (0, 1)]
     read = cluster.run("read", "--topic", topic, "--key", "alice")
     assert [read.count(it) for it in ["first", "second"]] == [1, 1]
@@ -123,10 +123,10 @@ def test_a_batch_behind_a_refused_one_is_only_told_to_try_again(cluster):
     topic, broker = cluster.create_topic(1), Connection(cluster.brokers()["east-1"])
     producer = broker.new_producer()
     first, second, _, fourth = [batch([b"x"], producer, n, key=b"alice") for n in range(4)]
-    cluster.run("topic", "resize", topic, "--shards", "16")
-    codes = [KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.NOT_ENOUGH_REPLICAS, 0, 0]
+    damaged = first.replace(b"alice", b"alive")
+    codes = [KafkaError.INVALID_MSG, KafkaError.NOT_ENOUGH_REPLICAS, 0, 0]
     codes += [KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER]
-    assert [broker.produce(topic, it)[0] for it in [first, second, first, second, fourth, fourth]] == codes
+    assert [broker.produce(topic, it)[0] for it in [damaged, second, first, second, fourth, fourth]] == codes
 
 
 @pytest.mark.parametrize("compression", ["none", "gzip", "snappy", "lz4", "zstd"])

@@ -1,7 +1,4 @@
-"""After a final refusal, librdkafka renumbers a batch whose answer was lost. Apache Kafka stores it twice too.
-
-These tests hold the guide to what the client does. If the first begins to fail, librdkafka has been mended.
-"""
+"""After a final refusal, librdkafka renumbers a batch whose answer was lost. It must not be stored twice (BUG-3057)."""
 
 import threading
 
@@ -38,10 +35,10 @@ def lose_an_answer_and_be_refused(cluster, settings):
     return copies, fatal
 
 
-def test_librdkafka_repeats_an_unanswered_batch_after_a_final_refusal(cluster):
-    assert lose_an_answer_and_be_refused(cluster, {}) == (2, None)
+def test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch(cluster):
+    assert lose_an_answer_and_be_refused(cluster, {}) == (1, KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER)
 
 
-def test_librdkafka_stops_instead_with_its_gapless_guarantee(cluster):
+def test_librdkafka_stops_by_itself_with_its_gapless_guarantee(cluster):
     stopped = KafkaError._GAPLESS_GUARANTEE
     assert lose_an_answer_and_be_refused(cluster, {"enable.gapless.guarantee": True}) == (1, stopped)

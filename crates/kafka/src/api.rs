@@ -93,7 +93,7 @@ pub async fn begin(
         ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
         ApiKey::InitProducerId => request.answer(&caller.broker.producer_ids.issue(request.decode()?)),
         ApiKey::Metadata => {
-            request.answer(&metadata::describe(caller, request.decode()?, request.version()).await?)
+            request.answer(&metadata::describe(caller, request.decode()?, &request.header).await?)
         }
         // A client may be set up for SASL though the node asks for no tokens.
         ApiKey::SaslHandshake if !host.requires_tokens() => {

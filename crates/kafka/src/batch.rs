@@ -10,8 +10,8 @@
 
 use bytes::{Buf, BufMut};
 use kafka_protocol::ResponseError;
-use sennit::{ProducerId, RecordSequence, RichEntry};
-use sennit_wire::{checksum, put_varint, take_varint, varint_width};
+use sennit::{ProducerBatch, ProducerId, RecordSequence, RichEntry};
+use sennit_wire::{checksum, checksum64, put_varint, take_varint, varint_width};
 
 use crate::failure::Failure;
 
@@ -84,6 +84,21 @@ impl<'a> Batch<'a> {
         self.count as usize
     }
 
+    /// What a lane knows an idempotent producer's batch by. The digest leaves out timestamps, since kafkajs stamps each
+    /// retry afresh. The decompressed body must have been [visited](Self::visit_records).
+    pub fn identity(&self, mut body: &[u8]) -> Option<ProducerBatch> {
+        let mut batch =
+            ProducerBatch { first: self.sequence?.first, entries: self.count as u32, ..Default::default() };
+        while let Some(Some(record)) = take_bytes(&mut body) {
+            let rest = &mut record.get(1..)?;
+            let timestamp_ms = self.base_timestamp_ms.wrapping_add(take_zigzag(rest)?);
+            let _offset_delta = take_zigzag(rest)?;
+            batch.digest = mix(batch.digest, checksum64(rest));
+            batch.first_entry.get_or_insert(mix(batch.digest, timestamp_ms as u64));
+        }
+        Some(batch)
+    }
+
     /// Gives `visit` each record of the decompressed body.
     pub fn visit_records(
         &self,
@@ -106,6 +121,11 @@ impl<'a> Batch<'a> {
         }
         if body.is_empty() { Ok(()) } else { Err(invalid("it has more records than it says")) }
     }
+}
+
+/// Folds a number into a digest, so that order matters. The multiplier is that of Fibonacci hashing.
+fn mix(digest: u64, number: u64) -> u64 {
+    (digest.rotate_left(29) ^ number).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 fn invalid(reason: &str) -> Failure {

@@ -1,11 +1,9 @@
 //! What all of a broker's connections share, and what one of them knows of its caller.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use sennit::{Client, ClientOptions, ConnectError, TopicId};
+use sennit::{Client, ClientOptions, ConnectError};
 use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
 
 use crate::group::Coordinators;
@@ -87,8 +85,6 @@ pub struct Caller {
     pub clients: Arc<Clients>,
     pub credentials: Credentials,
     pub holder: Holder,
-    /// The raised counts of partitions that it has been made to ask for.
-    pub refreshed_counts: Mutex<BTreeMap<TopicId, u32>>,
     pub unacknowledged: Arc<Unacknowledged>,
 }
 

@@ -122,7 +122,6 @@ impl Connection {
             broker: thread.broker.clone(),
             clients: thread.clients.clone(),
             credentials: self.credentials.clone(),
-            refreshed_counts: Default::default(),
             unacknowledged: self.unacknowledged.clone(),
             holder: self.holder.clone(),
         });

@@ -67,10 +67,10 @@ impl From<AppendError> for Failure {
         let kind = match error.refusal() {
             Some(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
             Some(Refusal::UnknownShard(_) | Refusal::TopicDeleted) => ResponseError::UnknownTopicOrPartition,
-            // The producer then asks for the topic's partitions again.
-            Some(Refusal::Resized(_)) => ResponseError::NotLeaderOrFollower,
             Some(Refusal::TooLarge { .. }) => ResponseError::MessageTooLarge,
-            Some(Refusal::OutOfSequence { .. }) => ResponseError::OutOfOrderSequenceNumber,
+            Some(Refusal::OutOfSequence { .. } | Refusal::Renumbered) => {
+                ResponseError::OutOfOrderSequenceNumber
+            }
             Some(Refusal::StaleProducer) => ResponseError::InvalidProducerEpoch,
             Some(Refusal::DiskFull) => ResponseError::KafkaStorageError,
             _ if !error.is_definite() => ResponseError::RequestTimedOut,

@@ -1,11 +1,13 @@
 //! The region's brokers, and its topics' partitions.
 
+use std::fmt::Display;
+
 use anyhow::Result;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
-use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
+use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, RequestHeader, TopicName};
 use kafka_protocol::protocol::StrBytes;
 use ring::digest::{SHA256, digest};
 use sennit::{Client, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
@@ -17,6 +19,10 @@ use crate::source::{Source, is_merged};
 
 /// As Kafka's `num.partitions`.
 pub const CREATED_PARTITIONS: u32 = 1;
+
+/// kafkajs asks with this version at most. When it retries a send, it skips the brokers that have answered, and so loses
+/// the records of a partition that has moved to one of those (BUG-3056). So such clients get one leader for everything.
+const NEWEST_WITH_ONE_LEADER: i16 = 6;
 
 /// A topic, with the shard that decides each partition's number and leader.
 struct Listed {
@@ -30,7 +36,12 @@ impl Listed {
     }
 }
 
-pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
+pub async fn describe(
+    caller: &Caller,
+    request: MetadataRequest,
+    header: &RequestHeader,
+) -> Result<MetadataResponse> {
+    let version = header.request_api_version;
     let (host, client) = (&caller.broker.host, caller.client().await?);
     let may_create = caller.broker.options.creates_topics && request.allow_auto_topic_creation;
     let mut found = Vec::new();
@@ -56,7 +67,10 @@ pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -
             found.extend(topics.iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC).map(Listed::of));
         }
     }
-    let brokers = Brokers::new(client.topology(), host.me());
+    let mut brokers = Brokers::new(client.topology(), host.me());
+    if version <= NEWEST_WITH_ONE_LEADER {
+        brokers.only_leader = Some(brokers.choose(header.client_id.as_deref().unwrap_or_default()).node_id);
+    }
     let region = client.region_name(host.origin());
     Ok(MetadataResponse::default()
         .with_cluster_id(Some(format!("{}-{region}", host.cluster().id).into()))
@@ -79,22 +93,17 @@ async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Re
     Ok(Listed::of(&found?))
 }
 
-/// The broker that coordinates a shard's groups, by rendezvous hashing over those that hold lanes. It is not the shard's
-/// head, since heads move to even out load, and each change of coordinator rebalances the groups.
+/// The broker that coordinates a shard's groups. It is not the shard's head, since heads move to even out load, and each
+/// change of coordinator rebalances the groups.
 pub fn choose_coordinator(client: &Client, me: &NodeInfo, shard: Shard) -> MetadataResponseBroker {
-    let Brokers { topology, up } = Brokers::new(client.topology(), me);
-    let rank = |broker: &MetadataResponseBroker| {
-        let node = NodeId(broker.node_id.0 as u16);
-        let hash = digest(&SHA256, format!("{node} {}", shard.number()).as_bytes());
-        (topology.has_lanes(node), hash.as_ref().to_vec())
-    };
-    up.into_iter().max_by_key(rank).expect("this broker is up")
+    Brokers::new(client.topology(), me).choose(shard.number()).clone()
 }
 
 struct Brokers {
     topology: Topology,
     /// In order of id. This one is always among them.
     up: Vec<MetadataResponseBroker>,
+    only_leader: Option<BrokerId>,
 }
 
 impl Brokers {
@@ -102,7 +111,17 @@ impl Brokers {
         let others = topology.nodes().iter().filter(|node| node.id != me.id);
         let mut up: Vec<_> = others.chain([me]).filter_map(describe_broker).collect();
         up.sort_by_key(|broker| broker.node_id);
-        Self { topology, up }
+        Self { topology, up, only_leader: None }
+    }
+
+    /// By rendezvous hashing over those that hold lanes, so that all brokers agree.
+    fn choose(&self, key: impl Display) -> &MetadataResponseBroker {
+        let rank = |broker: &&MetadataResponseBroker| {
+            let node = NodeId(broker.node_id.0 as u16);
+            let hash = digest(&SHA256, format!("{node} {key}").as_bytes());
+            (self.topology.has_lanes(node), hash.as_ref().to_vec())
+        };
+        self.up.iter().max_by_key(rank).expect("this broker is up")
     }
 
     fn describe_topic(&self, topic: &Listed) -> MetadataResponseTopic {
@@ -117,6 +136,11 @@ impl Brokers {
         replicas.retain(|replica| self.up.iter().any(|broker| broker.node_id == *replica));
         if replicas.is_empty() {
             replicas.push(self.up[shard.number() as usize % self.up.len()].node_id);
+        }
+        if let Some(leader) = self.only_leader {
+            let place = replicas.iter().position(|replica| *replica == leader).unwrap_or(0);
+            replicas.swap(0, place);
+            replicas[0] = leader;
         }
         MetadataResponsePartition::default()
             .with_partition_index(shard.number() as i32)

@@ -10,7 +10,10 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
-use sennit::{Client, KeyHash, Pending, PendingRun, RecordSequence, Run, RunReceipt, Session, Topic};
+use sennit::{
+    AppendError, Client, KeyHash, Pending, PendingRun, ProducerBatch, RecordSequence, Refusal, Run,
+    RunReceipt, Session, Topic,
+};
 
 use crate::batch::{Batch, Record};
 use crate::broker::Caller;
@@ -66,16 +69,16 @@ pub async fn begin(
     };
     let mut topics = Vec::new();
     for topic in topic_data {
-        let found = match &passed {
+        let mut found = match &passed {
             Ok(_) => find_topic(&submitter.client, &topic.name).await,
             Err(failure) => Err(failure.clone()),
         };
-        let (base, mut partitions) = (found.as_ref().map_or(0, offset_base), Vec::new());
+        let (base, mut partitions) = (found.as_ref().map_or(0, |it| offset_base(&it.topic)), Vec::new());
         for data in &topic.partition_data {
             let noted = unacknowledged.note(&topic.name, data);
             let is_oldest = noted.is_some_and(|it| it.is_oldest);
-            let runs = match &found {
-                Ok(found) => submitter.submit(found, data, is_oldest).await,
+            let runs = match &mut found {
+                Ok(found) => submitter.submit_by_present_count(found, data, is_oldest).await,
                 Err(failure) => Err(failure.clone()),
             };
             partitions.push(Submitted { index: data.index, base, noted, runs });
@@ -98,11 +101,17 @@ pub async fn begin(
     Ok(answer.boxed_local())
 }
 
-async fn find_topic(client: &Client, name: &str) -> Result<Topic, Failure> {
+struct Found {
+    topic: Topic,
+    /// Whether the broker has asked for it since the request came.
+    is_fresh: bool,
+}
+
+async fn find_topic(client: &Client, name: &str) -> Result<Found, Failure> {
     if is_merged(name) {
         return Err(Failure::new(ResponseError::InvalidTopicException, "a merged topic can only be read"));
     }
-    Ok(client.topic(name).await?)
+    Ok(Found { topic: client.topic(name).await?, is_fresh: false })
 }
 
 struct Submitter<'a> {
@@ -116,6 +125,30 @@ struct Submitter<'a> {
 }
 
 impl Submitter<'_> {
+    /// Another broker may have told the producer of a raise that this one has yet to hear of.
+    async fn submit_by_present_count(
+        &mut self,
+        found: &mut Found,
+        data: &PartitionProduceData,
+        is_oldest: bool,
+    ) -> Result<Vec<PendingRun>, Failure> {
+        use ResponseError::{InvalidRecord, UnknownTopicOrPartition};
+        let spare_bytes = self.spare_bytes;
+        let outcome = self.submit(&found.topic, data, is_oldest).await;
+        if found.is_fresh
+            || !matches!(outcome, Err(Failure { kind: InvalidRecord | UnknownTopicOrPartition, .. }))
+        {
+            return outcome;
+        }
+        let present = self.client.describe_topic(found.topic.name()).await?;
+        found.is_fresh = true;
+        if present.id() != found.topic.id() || present.shard_count() == found.topic.shard_count() {
+            return outcome;
+        }
+        (found.topic, self.spare_bytes) = (present, spare_bytes);
+        self.submit(&found.topic, data, is_oldest).await
+    }
+
     /// Every record is checked before any is submitted, so a batch that is refused for good leaves nothing behind.
     async fn submit(
         &mut self,
@@ -139,23 +172,21 @@ impl Submitter<'_> {
         let _permit = (growth > 0).then(reserve).transpose()?;
 
         let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
-        let new_run = || {
-            Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES)
-                .unless_resized(&partition.topic)
-        };
+        let new_run =
+            || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
         let mut runs = vec![new_run()];
         batch.visit_records(&body, max_record_bytes, |record| {
-            check_key(self.caller, &partition, record)?;
             let invalid = |error| Failure::new(ResponseError::InvalidRecord, error);
             while !runs.last_mut().expect("there is a first run").push(record).map_err(invalid)? {
                 runs.push(new_run());
             }
-            Ok(())
+            check_key(runs.last_mut().expect("there is a first run"), &partition, record)
         })?;
+        let identity = batch.identity(&body);
         drop(body);
 
         let mut pending = Vec::new();
-        for run in numbered(runs, batch.sequence) {
+        for run in numbered(runs, batch.sequence.zip(identity)) {
             let run = run.after_unacknowledged(!is_oldest || !pending.is_empty());
             pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
@@ -163,37 +194,24 @@ impl Submitter<'_> {
     }
 }
 
-fn numbered(runs: Vec<Run>, first: Option<RecordSequence>) -> Vec<Run> {
-    let Some(mut next) = first else { return runs };
+fn numbered(runs: Vec<Run>, batch: Option<(RecordSequence, ProducerBatch)>) -> Vec<Run> {
+    let Some((mut next, batch)) = batch else { return runs };
     let mut numbered = Vec::new();
     for run in runs {
         let entries = run.len() as u32;
-        numbered.push(run.sequenced(next));
+        numbered.push(run.sequenced(next).part_of(batch));
         next = next.after(entries);
     }
     numbered
 }
 
-/// Native readers of a key look only on its shard, so they would miss a record that was put elsewhere.
-fn check_key(
-    caller: &Caller,
-    Partition { topic, shard }: &Partition,
-    record: &Record,
-) -> Result<(), Failure> {
-    let Some(key) = record.key.filter(|key| !topic.accepts_key(key, shard.number())) else { return Ok(()) };
-    if topic.will_accept_key(key, shard.number()) {
-        return Err(Failure::new(ResponseError::NotLeaderOrFollower, "the new partitions are not ready"));
-    }
-    // Readers of a key also look on its old shards. A producer cannot move a batch that it has placed, and after a final
-    // refusal it numbers its other batches afresh, so that those would not be known as repeats.
-    if topic.once_accepted_key(key, shard.number()) {
-        let count = topic.shard_count();
-        let told = caller.refreshed_counts.lock().insert(topic.id(), count);
-        if told == Some(count) {
-            return Ok(());
-        }
-        // Only such a code has a producer ask for the count at once. It would otherwise use the old one for minutes.
-        return Err(Failure::new(ResponseError::NotLeaderOrFollower, "the topic has more partitions now"));
+/// Native readers of a key look only on the shards that it has had, so they would miss a record that was put elsewhere.
+///
+/// A producer that goes by another count is never refused. It cannot move a batch, and no code makes it wait safely: kafkajs
+/// loses records after a retriable one (BUG-3052), and librdkafka renumbers its batches after a final one.
+fn check_key(run: &mut Run, Partition { topic, shard }: &Partition, record: &Record) -> Result<(), Failure> {
+    if record.key.is_none_or(|key| run.note_key(topic, key)) {
+        return Ok(());
     }
     let remedy = match topic.key_hash() {
         KeyHash::Murmur2 => {
@@ -221,8 +239,8 @@ async fn finish_topic(
     for Submitted { index, base, noted, runs } in partitions {
         let response = PartitionProduceResponse::default().with_index(index);
         let position = responses.len();
-        let outcome = async { receipts(runs?).await }.await;
-        responses.push(match outcome.map_err(|failure| excuse_gap(failure, noted)) {
+        let outcome = async { receipts(runs?, noted).await }.await;
+        responses.push(match outcome {
             Ok(receipts) => {
                 if let Some(batch) = noted {
                     unacknowledged.acknowledge(batch);
@@ -247,30 +265,30 @@ async fn finish_topic(
 
 /// A gap that an earlier batch may yet fill is not the producer's mistake. If librdkafka were told of it, it would number
 /// all of its batches afresh, and those that are stored would not be known as repeats.
-fn excuse_gap(failure: Failure, noted: Option<Noted>) -> Failure {
-    let is_gap = failure.kind == ResponseError::OutOfOrderSequenceNumber;
+fn excuse_gap(error: AppendError, noted: Option<Noted>) -> Failure {
+    let is_gap = matches!(error.refusal(), Some(Refusal::OutOfSequence { .. }));
     if is_gap && noted.is_some_and(|it| !it.is_oldest) {
         return Failure::new(
             ResponseError::NotEnoughReplicas,
             "the batch before this one has not been stored",
         );
     }
-    failure
+    error.into()
 }
 
 fn offset_or_none(base: u64, offset: Option<u64>) -> i64 {
     offset.map_or(NO_OFFSET, |offset| (base + offset) as i64)
 }
 
-/// Waits for every run of a batch.
-async fn receipts(runs: Vec<PendingRun>) -> Result<Vec<RunReceipt>, Failure> {
-    let has_several = runs.len() > 1;
-    Result::from_iter(join_all(runs).await).map_err(|error| match Failure::from(error) {
-        // That code says that nothing was appended, and other runs may have been.
-        Failure { kind: ResponseError::NotEnoughReplicas, reason } if has_several => {
-            Failure::new(ResponseError::RequestTimedOut, reason)
+/// Waits for every run of a batch. Any code but a timeout says that none of the batch is stored (BUG-3058).
+async fn receipts(runs: Vec<PendingRun>, noted: Option<Noted>) -> Result<Vec<RunReceipt>, Failure> {
+    let outcomes = join_all(runs).await;
+    let is_refused_whole = outcomes.iter().all(|outcome| outcome.is_err_and(|error| error.is_definite()));
+    Result::from_iter(outcomes).map_err(|error| match is_refused_whole {
+        true => excuse_gap(error, noted),
+        false => {
+            Failure::new(ResponseError::RequestTimedOut, format!("part of the batch may be stored: {error}"))
         }
-        failure => failure,
     })
 }
 

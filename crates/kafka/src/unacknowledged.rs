@@ -3,9 +3,10 @@
 //! A lane lets a producer that it may have forgotten begin at any number. That must be the producer's oldest unanswered
 //! batch, or the older ones would be lost or reordered (BUG-2660). A batch's first attempt says nothing of those, since
 //! they may be on their way to another broker (BUG-2710). But a producer retries in order, once its earlier requests
-//! have ended. So a retry is the oldest, unless the batch before it is unacknowledged on this connection too.
+//! have ended. So a retry is the oldest, unless the batch before it has been sent again meanwhile, and has not succeeded.
+//! One that has not been sent again was refused for good, or given up (BUG-3061).
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 
 use kafka_protocol::messages::produce_request::PartitionProduceData;
@@ -14,9 +15,15 @@ use sennit::RecordSequence;
 
 use crate::batch::Batch;
 
-/// A hash for each batch, of its partition and the sequence that follows it.
 #[derive(Default)]
-pub struct Unacknowledged(Mutex<HashSet<u64>>);
+pub struct Unacknowledged(Mutex<Attempts>);
+
+#[derive(Default)]
+struct Attempts {
+    /// The serial number of each batch's last attempt, by a hash of its partition and the sequence that follows it.
+    last: HashMap<u64, u64>,
+    count: u64,
+}
 
 #[derive(Clone, Copy)]
 pub struct Noted {
@@ -29,20 +36,21 @@ impl Unacknowledged {
     /// None unless the producer is idempotent.
     pub fn note(&self, topic: &str, data: &PartitionProduceData) -> Option<Noted> {
         let (sequence, count) = Batch::claimed_numbers(data.records.as_deref()?)?;
-        let mut ends = self.0.lock();
+        let attempts = &mut *self.0.lock();
         let [start, end] =
             [sequence, sequence.after(count)].map(|RecordSequence { producer, epoch, first }| {
-                ends.hasher().hash_one((topic, data.index, producer, epoch, first))
+                attempts.last.hasher().hash_one((topic, data.index, producer, epoch, first))
             });
-        let is_retry = !ends.insert(end);
-        Some(Noted { end, is_oldest: is_retry && !ends.contains(&start) })
+        attempts.count += 1;
+        let previous = attempts.last.insert(end, attempts.count);
+        Some(Noted { end, is_oldest: previous > attempts.last.get(&start).copied() })
     }
 
     pub fn acknowledge(&self, batch: Noted) {
-        self.0.lock().remove(&batch.end);
+        self.0.lock().last.remove(&batch.end);
     }
 
     pub fn count(&self) -> usize {
-        self.0.lock().len()
+        self.0.lock().last.len()
     }
 }

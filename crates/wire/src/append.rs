@@ -261,6 +261,9 @@ pub enum Refusal {
     )]
     #[wire(tag = 33)]
     TooManyProducers,
+    #[error("an equal entry was appended under the producer's earlier epoch, so this one may be a repeat")]
+    #[wire(tag = 34)]
+    Renumbered,
     #[error("the topic has been deleted")]
     #[wire(tag = 40)]
     TopicDeleted,

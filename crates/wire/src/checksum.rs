@@ -38,6 +38,11 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// Tells contents apart where 32 bits are too few. It is a CRC, so it is no defence against a forger.
+pub fn checksum64(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
+}
+
 /// The checksum of two parts end to end. The second is under 4 GiB.
 pub(crate) fn join(first_sum: u32, second_sum: u32, second_bytes: usize) -> u32 {
     let mut shifted = first_sum;

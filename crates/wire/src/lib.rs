@@ -46,7 +46,7 @@ mod version;
 pub use append::*;
 pub use bookmark::*;
 pub use bundle::*;
-pub use checksum::checksum;
+pub use checksum::{checksum, checksum64};
 pub use chunk::*;
 pub use cluster::*;
 pub use codec::*;

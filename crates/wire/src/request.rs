@@ -127,6 +127,13 @@ pub enum Request {
         topic: TopicId,
         shards: u32,
     },
+    /// To the epoch lane's head: begins a [`LoosePeriod`](crate::LoosePeriod) for the shard's topic, unless it has one
+    /// that will do. It needs the grant to append to the shard. The answer has the topic.
+    LoosenKeys {
+        id: u64,
+        shard: crate::Shard,
+        stride: u32,
+    },
     /// To the head of the stream's lane: asks how many entries each shard has there, stamped at or below `at`.
     Count {
         id: u64,

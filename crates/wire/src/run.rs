@@ -12,6 +12,30 @@ pub struct RunHeader {
     pub sequence: Option<RecordSequence>,
     /// Its producer's previous run has not been acknowledged, so the producer may not begin with this one.
     pub follows_unacknowledged: bool,
+    /// It matters only with a sequence.
+    pub batch: ProducerBatch,
+}
+
+/// What a producer sent as one, and would retry as one. A gateway may cut it into several runs.
+///
+/// Numbers alone do not prove a repeat, since some of Kafka's clients reuse those of a failed send (BUG-3051).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct ProducerBatch {
+    /// The number of its first entry.
+    pub first: u32,
+    pub entries: u32,
+    /// Of its entries, without anything that a retry may change.
+    pub digest: u64,
+    /// A digest of its first entry, with its timestamp. A batch is known by that if its producer renumbers it under a
+    /// later epoch. It is None if the entries have no timestamps, since equal entries are then common.
+    pub first_entry: Option<u64>,
+}
+
+impl ProducerBatch {
+    /// A retry may have other timestamps.
+    pub fn is_retry_of(&self, other: &Self) -> bool {
+        (self.first, self.entries, self.digest) == (other.first, other.entries, other.digest)
+    }
 }
 
 /// Names an idempotent producer among those of one token in one region. Later producers should have higher ids, since a

@@ -89,6 +89,8 @@ pub struct TopicDefinition {
     /// this apart.
     pub key_stride: u32,
     pub options: TopicOptions,
+    /// The last period of each origin and stride.
+    pub loose_periods: BTreeMap<(Origin, u32), LoosePeriod>,
 }
 
 /// The default is what a topic from before format 6 has.
@@ -120,10 +122,18 @@ pub struct Raise {
 }
 
 impl Raise {
-    /// All that the region placed by a lower count is stamped at or below this, and all else above.
+    /// All that the region placed by a lower count is stamped at or below this, or in a [`LoosePeriod`]. All else is above.
     pub fn boundary(self) -> Stamp {
         if self.epoch > Epoch(1) { Stamp::end_of(Epoch(self.epoch.0 - 1)) } else { Stamp::ZERO }
     }
+}
+
+/// A time after a raise in which a region takes a key on any shard that is a multiple of some stride from its own. Kafka's
+/// producers choose shards themselves, by a count that may be minutes old. Both ends are fences. The greater one is newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct LoosePeriod {
+    pub began: Epoch,
+    pub ended: Option<Epoch>,
 }
 
 /// How long a topic keeps its entries.
@@ -530,6 +540,7 @@ impl TopicDefinition {
             retention,
             key_stride: 0,
             options: TopicOptions { key_hash, ..TopicOptions::default() },
+            loose_periods: BTreeMap::new(),
         }
     }
 
@@ -550,12 +561,17 @@ impl TopicDefinition {
         let is_same_hash = self.options.key_hash == other.options.key_hash;
         let key_stride = if is_same_hash { gcd(self.key_stride, other.key_stride) } else { 1 };
         let options = TopicOptions { incarnation, ..self.options.merged(&other.options) };
+        let mut loose_periods = self.loose_periods.clone();
+        for (key, theirs) in &other.loose_periods {
+            loose_periods.entry(*key).and_modify(|ours| *ours = *theirs.max(ours)).or_insert(*theirs);
+        }
         Self {
             name: name.clone(),
             shards,
             retention: self.retention.merged(&other.retention),
             key_stride,
             options,
+            loose_periods,
         }
     }
 
@@ -579,6 +595,19 @@ impl TopicDefinition {
     /// Oldest first.
     pub fn raises_in(&self, origin: Origin) -> impl DoubleEndedIterator<Item = Raise> {
         self.options.raises.iter().copied().filter(move |it| it.origin == origin)
+    }
+
+    /// Each with its stride.
+    pub fn loose_periods_in(&self, origin: Origin) -> impl Iterator<Item = (u32, LoosePeriod)> {
+        self.loose_periods
+            .range((origin, 0)..=(origin, u32::MAX))
+            .map(|((_, stride), period)| (*stride, *period))
+    }
+
+    /// Whether the region now takes keys that are a multiple of `stride` from their own shards.
+    pub fn is_loose_in(&self, origin: Origin, stride: u32) -> bool {
+        self.loose_periods_in(origin)
+            .any(|(open, period)| period.ended.is_none() && stride.is_multiple_of(open))
     }
 
     /// Whether the region has yet to place keys by the raised count.
@@ -637,14 +666,17 @@ impl TopicDefinition {
     /// The catalogue keeps each region's count inside the definition, where format 4 put it.
     pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
         let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
-        ((fields, key_moduli), self.options.clone()).to_bytes().encode(out);
+        (((fields, key_moduli), self.options.clone()), Trailing(self.loose_periods.clone()))
+            .to_bytes()
+            .encode(out);
     }
 
     pub fn decode_with(input: &mut Decoder) -> Result<(Self, BTreeMap<Origin, u32>), Malformed> {
         let input = &mut Decoder::new(Wire::decode(input)?);
         let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
         let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
-        Ok((Self { name, shards, retention, key_stride, options }, key_moduli))
+        let Trailing(loose_periods) = Wire::decode(input)?;
+        Ok((Self { name, shards, retention, key_stride, options, loose_periods }, key_moduli))
     }
 }
 
@@ -721,7 +753,7 @@ mod tests {
         let known = (("orders".to_string(), 8u32), definition.retention.clone());
         let known =
             (((known, definition.key_stride), BTreeMap::<Origin, u32>::new()), definition.options.clone());
-        let later = (known, "settings".to_string()).to_bytes().to_bytes();
+        let later = ((known, definition.loose_periods.clone()), "settings".to_string()).to_bytes().to_bytes();
         assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));
     }
 

@@ -377,6 +377,7 @@ impl Calls {
                     | Request::SetRetention { .. }
                     | Request::SetConfigs { .. }
                     | Request::ResizeTopic { .. }
+                    | Request::LoosenKeys { .. }
                     | Request::DeleteTopic { .. },
                 ),
                 Response::Topics { clock, .. },

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, Shard, Shards, TopicId};
+use sennit_wire::{Epoch, Refusal, Shard, Shards, TopicId};
 
+use super::append::KeySpread;
 use super::{Destination, Topic};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,6 +32,10 @@ pub struct KnownTopics {
     pub(super) unchecked: BTreeSet<TopicId>,
     /// Those whose raises the region had yet to finish.
     pub(super) rising: BTreeSet<TopicId>,
+    /// The stride of each loose period that a run waits for, by the run's shard.
+    pub(super) wanted_periods: BTreeMap<Shard, u32>,
+    /// Why the region would not begin one.
+    pub(super) refused_periods: BTreeMap<Shard, Refusal>,
     /// How many are deleted.
     pub(super) deleted: usize,
     /// It rises with each change that readers must look at.
@@ -109,7 +114,7 @@ impl KnownTopics {
     }
 
     pub(super) fn are_all_checked(&self) -> bool {
-        self.unchecked.is_empty() && self.rising.is_empty()
+        self.unchecked.is_empty() && self.rising.is_empty() && self.wanted_periods.is_empty()
     }
 
     /// Whether the topic may have been raised, for all that the client has heard, since it was looked up.
@@ -130,6 +135,23 @@ impl KnownTopics {
         let Some(known) = self.topics.get(&id).filter(|it| it.topic.may_be_raised()) else { return true };
         self.placing.get_or_insert(self.news.fence);
         known.fence == self.news.fence && !known.topic.is_being_raised()
+    }
+
+    /// Returns whether a run with these keys need wait no longer. Otherwise it has the client ask for a loose period.
+    pub(super) fn prepare_for(&mut self, keys: KeySpread) -> bool {
+        let missing = self.missing_period(keys).filter(|_| !self.refused_periods.contains_key(&keys.shard));
+        self.wanted_periods.extend(missing.map(|stride| (keys.shard, stride)));
+        missing.is_none()
+    }
+
+    /// Why a run that need wait no longer may not be appended, if it lacks its loose period.
+    pub(super) fn take_refusal_of(&mut self, keys: KeySpread) -> Option<Refusal> {
+        self.missing_period(keys)?;
+        Some(self.refused_periods.remove(&keys.shard).unwrap_or(Refusal::Resized(self.news.fence)))
+    }
+
+    fn missing_period(&self, keys: KeySpread) -> Option<u32> {
+        self.raised(keys.shard).filter(|topic| !topic.is_deleted())?.missing_loose_period(keys.spread)
     }
 
     /// The shard's topic, if the region has moved its keys.

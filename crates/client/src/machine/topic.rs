@@ -63,26 +63,30 @@ impl Topic {
         !self.has_strict_keys() || self.key_hash().of(key.as_ref()) % self.key_modulus() == number
     }
 
-    /// Whether the key belonged on that shard before the lookup's region raised the count, or on the way.
-    pub fn once_accepted_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
-        let hash = self.key_hash().of(key.as_ref());
-        self.own_raises().any(|raise| {
-            let before = self.key_modulus_as_of(Epoch(raise.epoch.0.saturating_sub(1)));
-            self.counts_on_the_way(before, raise.modulus).chain([before]).any(|count| hash % count == number)
-        })
-    }
-
-    /// Whether the key will belong on that shard once the lookup's region has finished a raise that is under way.
-    pub fn will_accept_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
-        let hash = self.key_hash().of(key.as_ref());
-        let mut counts = self.counts_on_the_way(self.key_modulus(), self.shard_count());
-        self.is_being_raised() && counts.any(|count| hash % count == number)
-    }
-
-    /// Those that lookups may have given during a raise. Raises that overlap are logged as one.
-    fn counts_on_the_way(&self, from: u32, to: u32) -> impl Iterator<Item = u32> + use<> {
+    /// Whether a key with this hash belongs on that shard by some count that a lookup may have given. Readers of the key
+    /// take all such shards.
+    pub(crate) fn may_have_placed(&self, hash: u32, number: u32) -> bool {
+        if hash % self.key_modulus() == number {
+            return true;
+        }
+        // Rivals' counts are not kept, and raises that overlap are logged as one.
+        let last = [self.shard_count(), self.listing.first_shards, self.key_modulus_as_of(Epoch(0))];
+        let was_given = |count: &u32| {
+            let mut known = self.raises().map(|raise| raise.modulus).chain(last);
+            !self.is_raised() || known.any(|it| it.is_multiple_of(*count))
+        };
         let stride = self.key_stride();
-        (stride..=to).step_by(stride as usize).filter(move |count| *count > from && to.is_multiple_of(*count))
+        (stride..=self.shard_count()).step_by(stride as usize).any(|it| hash % it == number && was_given(&it))
+    }
+
+    /// The stride of the loose period that the region must begin before it takes keys with this
+    /// [spread](super::append::KeySpread), if any.
+    pub(crate) fn missing_loose_period(&self, spread: u32) -> Option<u32> {
+        let (modulus, narrowest) = (self.last_raise()?.modulus, self.key_stride());
+        let stride = gcd(modulus, spread);
+        // A lax topic's producer may have a hash of its own. Nothing then tells which count it used.
+        let stride = if stride.is_multiple_of(narrowest) { stride } else { narrowest };
+        (stride < modulus && !self.listing.definition.is_loose_in(self.origin, stride)).then_some(stride)
     }
 
     /// As of when it was looked up.
@@ -178,6 +182,14 @@ impl Topic {
         self.listing.definition.options.raises.iter().copied()
     }
 
+    /// Every raise, and the end of every loose period. From each on, its region has placed keys by fewer counts.
+    pub(crate) fn boundaries(&self) -> impl Iterator<Item = Raise> {
+        let (modulus, periods) = (self.shard_count(), self.listing.definition.loose_periods.iter());
+        let ends =
+            periods.filter_map(move |(&(origin, _), it)| Some(Raise { origin, epoch: it.ended?, modulus }));
+        self.raises().chain(ends)
+    }
+
     /// In the lookup's region, oldest first.
     pub(crate) fn own_raises(&self) -> impl DoubleEndedIterator<Item = Raise> {
         self.listing.definition.raises_in(self.origin)
@@ -194,7 +206,12 @@ impl Topic {
                 true => raise.modulus,
                 false => gcd(stride, raise.modulus),
             };
-            self.listing.definition.raises_in(origin).fold(self.key_stride(), step)
+            let definition = &self.listing.definition;
+            let raised = definition.raises_in(origin).fold(self.key_stride(), step);
+            let is_passed = |epoch| Raise { origin, epoch, modulus: raised }.boundary() <= place[origin];
+            let ahead =
+                definition.loose_periods_in(origin).filter(|(_, it)| !it.ended.is_some_and(is_passed));
+            ahead.map(|(stride, _)| stride).fold(raised, gcd)
         };
         (0..origins).map(Origin).map(stride_in).fold(self.shard_count(), gcd)
     }

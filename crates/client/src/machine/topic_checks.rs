@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sennit_wire::{ShardSet, Time, TopicId};
+use sennit_wire::{Shard, ShardSet, Time, TopicId};
 
 use super::known_topics::{KnownTopics, TopicNews};
 use super::{ClientCore, FindTopics, PendingOp};
-use crate::ReadError;
+use crate::{ReadError, TopicError};
 
 /// With more topics than this to check, the client lists them all.
 const MAX_SINGLE_CHECKS: usize = 32;
@@ -28,6 +28,8 @@ struct Check {
     lookup: PendingOp<FindTopics>,
     topics: Vec<TopicId>,
     asked: TopicNews,
+    /// Set if it also asks for a loose period.
+    loosens: Option<Shard>,
 }
 
 impl ClientCore {
@@ -51,6 +53,14 @@ impl ClientCore {
         while let Some(mut check) = self.topic_checks.running.take().or_else(|| self.begin_check(now)) {
             let outcome = self.in_background(|client| check.lookup.poll(client, now));
             let known = &mut self.view.topics;
+            match (check.loosens, &outcome) {
+                (Some(shard), Some(Ok(_))) => drop(known.wanted_periods.remove(&shard)),
+                (Some(shard), Some(Err(TopicError::Refused(refusal)))) => {
+                    known.wanted_periods.remove(&shard);
+                    known.refused_periods.insert(shard, *refusal);
+                }
+                _ => {}
+            }
             match outcome {
                 None => return self.topic_checks.running = Some(check),
                 Some(Err(_)) => return,
@@ -62,13 +72,19 @@ impl ClientCore {
     }
 
     fn begin_check(&mut self, now: Time) -> Option<Box<Check>> {
-        let KnownTopics { unchecked, news, .. } = &self.view.topics;
-        let (first, asked) = (*unchecked.first()?, *news);
-        let (find, topics) = match unchecked.len() {
-            ..=MAX_SINGLE_CHECKS => (FindTopics::fresh(first), vec![first]),
-            _ => (FindTopics::all(), unchecked.iter().copied().collect()),
+        let KnownTopics { unchecked, wanted_periods, news, .. } = &self.view.topics;
+        let asked = *news;
+        let (find, topics, loosens) = match unchecked.first() {
+            Some(&first) if unchecked.len() <= MAX_SINGLE_CHECKS => {
+                (FindTopics::fresh(first), vec![first], None)
+            }
+            Some(_) => (FindTopics::all(), unchecked.iter().copied().collect(), None),
+            None => {
+                let (&shard, &stride) = wanted_periods.first_key_value()?;
+                (FindTopics::loosening(shard, stride), Vec::new(), Some(shard))
+            }
         };
-        Some(Box::new(Check { lookup: self.begin(now, find), topics, asked }))
+        Some(Box::new(Check { lookup: self.begin(now, find), topics, asked, loosens }))
     }
 }
 

@@ -87,6 +87,8 @@ pub struct FindTopics {
     asked: TopicNews,
     /// Whether a settled topic that the client remembers will do. Its retention may have changed since.
     may_be_remembered: bool,
+    /// The shard and the stride of a loose period to ask for.
+    loosens: Option<(Shard, u32)>,
     stage: LookupStage,
     /// Where the next page begins.
     next: TopicId,
@@ -108,6 +110,7 @@ impl FindTopics {
             name: None,
             asked: TopicNews::default(),
             may_be_remembered: false,
+            loosens: None,
             stage: LookupStage::New,
             next: TopicId(0),
             found: Vec::new(),
@@ -121,6 +124,11 @@ impl FindTopics {
     /// Like [`Self::one`], but it always asks.
     pub fn fresh(id: TopicId) -> Self {
         Self { only: Some(id), ..Self::all() }
+    }
+
+    /// Looks the shard's topic up, once it has a [loose period](sennit_wire::LoosePeriod) for this stride.
+    pub(super) fn loosening(shard: Shard, stride: u32) -> Self {
+        Self { only: shard.topic(), loosens: Some((shard, stride)), ..Self::all() }
     }
 
     /// Turns a lookup of a name's first id into one of the topic that has the name now.
@@ -137,8 +145,10 @@ impl FindTopics {
 
     fn ask(&mut self, ctx: &mut OpContext, end: Stamp) {
         let (from, limit) = self.only.map_or((self.next, TOPICS_PER_PAGE), |id| (id, 1));
-        let call =
-            ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), |id| Request::Topics { id, from, limit });
+        let call = ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), |id| match self.loosens {
+            Some((shard, stride)) => Request::LoosenKeys { id, shard, stride },
+            None => Request::Topics { id, from, limit },
+        });
         self.stage = LookupStage::Listing(call, end);
     }
 

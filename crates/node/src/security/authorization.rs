@@ -68,6 +68,7 @@ impl Permissions<'_> {
                 let granted = &self.0.grants.append;
                 (granted.is_empty() || !granted.is_all() && *reach != granted.outline()).then(|| refused(id))
             }
+            Request::LoosenKeys { id, shard, .. } => (!self.0.grants.may_append(*shard)).then(|| refused(id)),
             Request::Fence { id, .. } => self.0.grants.append.is_empty().then(|| refused(id)),
             Request::Admin { id, .. } | Request::SetSettings { id, .. } | Request::MarkBucket { id } => {
                 (!self.0.grants.admin).then(|| refused(id))

@@ -17,8 +17,8 @@ use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ConnectionId, HeadMessage};
 use crate::region::deletions::{DeletionFence, TopicNotice};
 use crate::region::epoch::{
-    EpochAdvancer, OldLeases, claim_name, create_topic, delete_topic, resize_topic, send_catalogued,
-    send_retentions, set_configs, set_retention,
+    EpochAdvancer, OldLeases, claim_name, create_topic, delete_topic, loosen_keys, resize_topic,
+    send_catalogued, send_retentions, set_configs, set_retention,
 };
 use crate::region::settings::{mark_bucket, set_settings};
 use crate::state::ShardCount;
@@ -186,6 +186,7 @@ impl Region {
             if ctx.is_period_start(TRIM_INTERVAL) {
                 region.deletions.query(ctx, &log.state.catalogue);
                 region.epochs.finish_raises_of_retired(ctx, head.builder());
+                region.epochs.loose_periods.tick(ctx, head.builder());
             }
         }
     }
@@ -287,6 +288,9 @@ fn carry_out(
         }
         Request::ResizeTopic { id, topic, shards } => {
             respond(id, resize_topic(ctx, builder, id, (topic, shards), is_disk_full))
+        }
+        Request::LoosenKeys { id, shard, stride } => {
+            respond(id, loosen_keys(ctx, builder, id, shard, stride))
         }
         Request::SetSettings { id, settings, is_bucket_copied } => {
             // Revision 0 only asks what they are.

@@ -199,6 +199,7 @@ impl Server {
             | Request::SetConfigs { .. }
             | Request::DeleteTopic { .. }
             | Request::ResizeTopic { .. }
+            | Request::LoosenKeys { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: ctx.setup.layout.epoch_lane() })
@@ -298,6 +299,7 @@ impl Server {
             | Request::SetConfigs { .. }
             | Request::DeleteTopic { .. }
             | Request::ResizeTopic { .. }
+            | Request::LoosenKeys { .. }
             | Request::SetSettings { .. }
             | Request::MarkBucket { .. } => {
                 self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
-    Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, Receipt, Record,
-    RegionSettings, RegionUuid, Stamp, TopicId, Wire,
+    Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, ProducerBatch,
+    Receipt, Record, RegionSettings, RegionUuid, Stamp, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -152,9 +152,12 @@ pub(crate) enum Change {
     /// How many entries shards have had in this origin's stream.
     #[wire(tag = 40)]
     Totals(Origin, Box<Tally>),
-    /// An idempotent producer's run was appended, from this stamp on.
+    /// Only stored records have this.
     #[wire(tag = 41)]
     Produced { run: ProducedRun, stamp: Stamp, now_ms: u64 },
+    /// An idempotent producer's run was appended, from this stamp on.
+    #[wire(tag = 43, since = 7)]
+    ProducedInBatch { run: Box<(ProducedRun, ProducerBatch)>, stamp: Stamp, now_ms: u64 },
     #[wire(tag = 42)]
     SweepProducers { now_ms: u64 },
     /// The last change of a record that can be applied without its entries. It holds the
@@ -269,7 +272,10 @@ impl LaneState {
             Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
             Change::RestorePoints(origin, points) => drop(self.restore_points.insert(origin, points)),
             Change::Totals(origin, tally) => self.totals.apply(origin, *tally),
-            Change::Produced { run, stamp, now_ms } => self.producers.record(&run, stamp, now_ms),
+            Change::Produced { run, stamp, now_ms } => self.producers.record(&run, None, stamp, now_ms),
+            Change::ProducedInBatch { run, stamp, now_ms } => {
+                self.producers.record(&run.0, Some(run.1), stamp, now_ms)
+            }
             Change::SweepProducers { now_ms } => self.producers.sweep(now_ms),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),

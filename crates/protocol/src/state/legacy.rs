@@ -8,7 +8,7 @@
 //!
 //! The tests in `testing/stored` open what those programs really wrote.
 
-use sennit_wire::{Decoder, Encoder, Malformed, TopicDefinition, TopicId, Wire};
+use sennit_wire::{Decoder, Encoder, Malformed, Schema, TopicDefinition, TopicId, Trailing, Wire};
 
 use super::{Catalogue, CatalogueEntry};
 
@@ -17,6 +17,31 @@ pub(super) const PAGED_SINCE: u32 = 5;
 
 /// A page has no label, so its rows are always of this format.
 pub(super) const ROW_FORMAT: u32 = PAGED_SINCE;
+
+/// A row's last field, which format `SINCE` added. A closed row has no label, but ends early if it lacks the field.
+/// Its table must be newer than [`ROW_FORMAT`], so that only closed rows are of that format.
+#[derive(Clone, Debug, Default)]
+pub(super) struct AddedToRow<T, const SINCE: u32>(pub T);
+
+impl<T: Wire + Default + PartialEq, const SINCE: u32> Wire for AddedToRow<T, SINCE> {
+    fn describe(schema: &mut Schema) {
+        schema.field_since(SINCE, T::describe);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        if out.version() == ROW_FORMAT || out.version() >= SINCE {
+            self.0.encode(out);
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        match input.version() {
+            ROW_FORMAT => Wire::decode(input).map(|Trailing(field)| Self(field)),
+            version if version >= SINCE => T::decode(input).map(Self),
+            _ => Ok(Self::default()),
+        }
+    }
+}
 
 /// Format 4 records a suspension as samples under this key of [`super::RetentionState::topic_ages`]. No topic has that age.
 pub(crate) const SUSPENSION_AGE_MS: u64 = 0;

@@ -1,19 +1,22 @@
 //! Where each idempotent producer stands on each of a lane's shards. See journal/236.
 //!
 //! The [deduplication table](super::dedup) makes one client's retries harmless. A producer's retry may come through
-//! another client, so it is known by the numbers of its entries instead.
+//! another client, so it is known by the numbers of its entries, and by their digest.
 //!
 //! A producer is forgotten only when the table is full, and only once it has been idle for [`PRODUCER_MEMORY`].
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use sennit_wire::{Principal, ProducerId, RecordSequence, Refusal, RunHeader, Shard, Stamp, TopicId, Wire};
+use sennit_wire::{
+    Principal, ProducerBatch, ProducerId, RecordSequence, Refusal, RunHeader, Shard, Stamp, TopicId, Wire,
+};
 
+use super::legacy::AddedToRow;
 use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row, SOUND};
 use crate::timeouts::{PRODUCER_MEMORY, PRODUCER_SWEEP_INTERVAL};
 
-/// As many as a Kafka producer may have in flight.
-const KEPT_RUNS: usize = 5;
+/// How many batches a row keeps, and how many runs' stamps. It is as many as a Kafka producer may have in flight.
+const KEPT: usize = 5;
 
 /// A principal may have this fraction of the table even when it is full, so that one cannot shut out the others.
 const OWN_FRACTION: usize = 64;
@@ -53,6 +56,8 @@ struct Producer {
     known: u32,
     /// Oldest first.
     runs: Vec<KeptRun>,
+    /// Oldest first. Older releases kept none.
+    batches: AddedToRow<Vec<ProducerBatch>, 7>,
 }
 
 #[derive(Clone, Copy, Debug, Wire)]
@@ -64,7 +69,7 @@ struct KeptRun {
 
 impl Row for Producer {
     fn weight(&self) -> usize {
-        self.runs.len()
+        self.runs.len() + self.batches.0.len()
     }
 }
 
@@ -86,7 +91,13 @@ impl Producers {
     }
 
     /// Whether the run is its producer's next.
-    pub fn check(&self, run: &ProducedRun, may_be_first: bool, capacity: usize) -> Result<(), Refusal> {
+    pub fn check(
+        &self,
+        run: &ProducedRun,
+        batch: &ProducerBatch,
+        may_be_first: bool,
+        capacity: usize,
+    ) -> Result<(), Refusal> {
         let RecordSequence { producer, epoch, first } = run.sequence;
         // Kafka's producers know a topic by its name, and so go on with the numbers that they had in a deleted one.
         let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
@@ -95,10 +106,8 @@ impl Producers {
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
             None if may_be_forgotten && may_be_first => first % RecordSequence::MODULUS,
             Some(row) if epoch < row.epoch => return Err(Refusal::StaleProducer),
-            Some(row) if epoch == row.epoch && row.has(run) => {
-                return Err(Refusal::Repeated(row.stamp_of(run)));
-            }
-            Some(row) if epoch == row.epoch => row.next,
+            Some(row) if epoch == row.epoch => return row.check(run, batch),
+            Some(row) if row.may_have_had(batch) => return Err(Refusal::Renumbered),
             _ => 0,
         };
         if first == expected { Ok(()) } else { Err(Refusal::OutOfSequence { expected }) }
@@ -110,16 +119,16 @@ impl Producers {
     }
 
     /// Records a run that has passed [`Self::check`], and whose first entry has this stamp.
-    pub fn record(&mut self, run: &ProducedRun, stamp: Stamp, now_ms: u64) {
+    pub fn record(&mut self, run: &ProducedRun, batch: Option<ProducerBatch>, stamp: Stamp, now_ms: u64) {
         let ProducedRun { sequence, entries, .. } = *run;
         self.rows.update(run.key(), Some(Producer::default()), |row| {
             if row.epoch != sequence.epoch {
                 *row = Producer { epoch: sequence.epoch, ..Producer::default() };
             }
-            if row.runs.len() == KEPT_RUNS {
-                row.runs.remove(0);
+            if let Some(batch) = batch.filter(|batch| batch.first == sequence.first) {
+                row.begin(batch);
             }
-            row.runs.push(KeptRun { first: sequence.first, entries, stamp });
+            keep(&mut row.runs, KeptRun { first: sequence.first, entries, stamp });
             row.known = (row.known + entries).min(RecordSequence::MODULUS / 2);
             (row.used_ms, row.next) = (now_ms, sequence.after(entries).first);
         });
@@ -146,7 +155,45 @@ impl Producers {
 }
 
 impl Producer {
-    /// Whether all of the run's entries have been appended.
+    /// For a run of the row's own epoch.
+    fn check(&self, run: &ProducedRun, batch: &ProducerBatch) -> Result<(), Refusal> {
+        let first = run.sequence.first;
+        let is_in_its_batch =
+            first == batch.first || self.batches.0.last().is_none_or(|last| batch.is_retry_of(last));
+        let is_kept = self.batches.0.iter().any(|kept| batch.is_retry_of(kept));
+        if self.has(run) && (is_kept || self.is_repeat_by_numbers(run, batch)) {
+            Err(Refusal::Repeated(self.stamp_of(run)))
+        } else if first == self.next && is_in_its_batch {
+            Ok(())
+        } else {
+            Err(Refusal::OutOfSequence { expected: self.next })
+        }
+    }
+
+    /// Whether to believe a run whose numbers were used before those of every kept batch. The SDK's callers may have any
+    /// number of runs in flight. A Kafka producer can have one so old only if an older release recorded it.
+    fn is_repeat_by_numbers(&self, run: &ProducedRun, batch: &ProducerBatch) -> bool {
+        let (first, age) = (run.sequence.first, |first| distance(first, self.next));
+        let is_from_sdk = batch.first_entry.is_none();
+        self.batches.0.first().is_none_or(|oldest| age(oldest.first) < age(first))
+            && (is_from_sdk
+                || self.runs.iter().any(|kept| (kept.first, kept.entries) == (first, run.entries)))
+    }
+
+    /// Whether a batch of a later epoch may be one that was appended, and whose answer was lost (BUG-3057).
+    fn may_have_had(&self, batch: &ProducerBatch) -> bool {
+        batch.first_entry.is_some() && self.batches.0.iter().any(|kept| kept.first_entry == batch.first_entry)
+    }
+
+    fn begin(&mut self, batch: ProducerBatch) {
+        // If the last batch lacks some runs, this one takes their numbers. So that one must never pass for a repeat.
+        if let Some(last) = self.batches.0.last_mut() {
+            last.entries = distance(last.first, self.next);
+        }
+        keep(&mut self.batches.0, batch);
+    }
+
+    /// Whether all of the run's numbers have been used.
     fn has(&self, run: &ProducedRun) -> bool {
         (run.entries..=self.known).contains(&distance(run.sequence.first, self.next))
     }
@@ -158,6 +205,13 @@ impl Producer {
             (skipped + run.entries <= kept.entries).then(|| kept.stamp.plus(skipped.into()))
         })
     }
+}
+
+fn keep<T>(kept: &mut Vec<T>, newest: T) {
+    if kept.len() == KEPT {
+        kept.remove(0);
+    }
+    kept.push(newest);
 }
 
 fn distance(from: u32, to: u32) -> u32 {
@@ -184,7 +238,79 @@ mod tests {
         if table.is_sweep_due(CAPACITY, now_ms) {
             table.sweep(now_ms);
         }
-        table.check(&run, true, CAPACITY).map(|()| table.record(&run, stamp(run.sequence.first), now_ms))
+        offer_part(table, run, own_batch(run), now_ms)
+    }
+
+    fn own_batch(run: ProducedRun) -> ProducerBatch {
+        ProducerBatch { first: run.sequence.first, entries: run.entries, digest: 0, first_entry: None }
+    }
+
+    fn offer_part(
+        table: &mut Producers,
+        run: ProducedRun,
+        batch: ProducerBatch,
+        now_ms: u64,
+    ) -> Result<(), Refusal> {
+        table.check(&run, &batch, true, CAPACITY)?;
+        table.record(&run, Some(batch), stamp(run.sequence.first), now_ms);
+        Ok(())
+    }
+
+    fn kafka_batch(first: u32, entries: u32, digest: u64) -> ProducerBatch {
+        ProducerBatch { first, entries, digest, first_entry: Some(digest) }
+    }
+
+    /// BUG-3051.
+    #[test]
+    fn only_an_equal_batch_is_a_repeat() {
+        let table = &mut Producers::default();
+        let mut offer = |first, batch| offer_part(table, run(1, 0, first), batch, 0);
+        let long = kafka_batch(0, 80, 1);
+        (0..7).for_each(|number| offer(10 * number, long).unwrap());
+        assert_eq!(offer(0, long), Err(Refusal::Repeated(None)));
+        for (first, other) in
+            [(0, kafka_batch(0, 80, 2)), (60, kafka_batch(60, 10, 1)), (70, kafka_batch(60, 20, 2))]
+        {
+            assert_eq!(offer(first, other), Err(Refusal::OutOfSequence { expected: 70 }));
+        }
+        // Another batch takes the numbers of the long one's last run.
+        offer(70, kafka_batch(70, 10, 3)).unwrap();
+        assert_eq!(offer(70, long), Err(Refusal::OutOfSequence { expected: 80 }));
+        (8..13).for_each(|number| offer(10 * number, kafka_batch(10 * number, 10, 4)).unwrap());
+        assert_eq!(offer(70, kafka_batch(70, 10, 5)), Err(Refusal::OutOfSequence { expected: 130 }));
+    }
+
+    #[test]
+    fn a_run_that_an_older_release_recorded_is_known_by_its_exact_numbers() {
+        let table = &mut Producers::default();
+        [0, 10].into_iter().for_each(|first| table.record(&run(1, 0, first), None, stamp(first), 0));
+        let mut offer = |first| offer_part(table, run(1, 0, first), kafka_batch(first, 10, 1), 0);
+        assert_eq!([offer(20), offer(10)], [Ok(()), Err(Refusal::Repeated(Some(stamp(10))))]);
+        assert_eq!(offer(5), Err(Refusal::OutOfSequence { expected: 30 }));
+    }
+
+    #[test]
+    fn open_and_closed_rows_keep_their_batches_through_a_checkpoint() {
+        let (mut table, producers) = (Producers::default(), 0..CAPACITY as u64);
+        producers
+            .clone()
+            .for_each(|it| offer_part(&mut table, run(it, 0, 0), kafka_batch(0, 10, 1), 0).unwrap());
+        let checkpoint = table.to_versioned_bytes(sennit_wire::STORE_FORMAT);
+        let mut table = Producers::from_versioned_bytes(checkpoint).unwrap();
+        for producer in producers {
+            let other = offer_part(&mut table, run(producer, 0, 0), kafka_batch(0, 10, 2), 0);
+            assert_eq!(other, Err(Refusal::OutOfSequence { expected: 10 }));
+        }
+    }
+
+    /// BUG-3057.
+    #[test]
+    fn a_later_epoch_may_not_begin_with_the_first_entry_of_a_kept_batch() {
+        let table = &mut Producers::default();
+        let mut offer =
+            |epoch, first, digest| offer_part(table, run(1, epoch, first), kafka_batch(first, 10, digest), 0);
+        assert_eq!([offer(0, 0, 1), offer(0, 10, 2), offer(0, 20, 2)], [Ok(()); 3]);
+        assert_eq!([offer(1, 0, 2), offer(1, 0, 3)], [Err(Refusal::Renumbered), Ok(())]);
     }
 
     #[test]
@@ -194,8 +320,11 @@ mod tests {
         assert_eq!(offer(0, 10), Err(Refusal::OutOfSequence { expected: 0 }));
         (0..6).for_each(|number| offer(0, 10 * number).unwrap());
         assert_eq!(offer(0, 10), Err(Refusal::Repeated(Some(stamp(10)))));
-        assert_eq!([offer(0, 0), offer(0, 15)], [Err(Refusal::Repeated(None)); 2]);
-        assert_eq!([offer(0, 55), offer(0, 70)], [Err(Refusal::OutOfSequence { expected: 60 }); 2]);
+        assert_eq!(offer(0, 0), Err(Refusal::Repeated(None)));
+        assert_eq!(
+            [15, 55, 70].map(|first| offer(0, first)),
+            [Err(Refusal::OutOfSequence { expected: 60 }); 3]
+        );
         assert_eq!(offer(1, 60), Err(Refusal::OutOfSequence { expected: 0 }));
         assert_eq!([offer(1, 0), offer(0, 60)], [Ok(()), Err(Refusal::StaleProducer)]);
     }
@@ -207,8 +336,11 @@ mod tests {
         let born = |second| ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5).0;
         for (mut table, shard) in [(Producers::default(), successor), (Producers::restored(9000), Shard(0))] {
             // BUG-2660.
-            let second = table.check(&ProducedRun { shard, ..run(born(9), 0, 40) }, false, CAPACITY);
-            assert_eq!(second, Err(Refusal::OutOfSequence { expected: 0 }));
+            let second = ProducedRun { shard, ..run(born(9), 0, 40) };
+            assert_eq!(
+                table.check(&second, &own_batch(second), false, CAPACITY),
+                Err(Refusal::OutOfSequence { expected: 0 })
+            );
             let mut offer = |first| offer(&mut table, ProducedRun { shard, ..run(born(9), 0, first) }, 0);
             assert_eq!([offer(30), offer(30)], [Ok(()), Err(Refusal::Repeated(Some(stamp(30))))]);
             assert_eq!([offer(20), offer(50)], [Err(Refusal::OutOfSequence { expected: 40 }); 2]);

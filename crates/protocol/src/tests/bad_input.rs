@@ -306,6 +306,12 @@ fn an_append_to_a_shard_that_no_topic_has_is_refused() {
 
 /// Its entry is on shard 0, whatever its header says.
 fn run_of_one_entry(shard: Shard, entries: u32) -> Append {
-    let header = sennit_wire::RunHeader { shard, entries, sequence: None, follows_unacknowledged: false };
+    let header = sennit_wire::RunHeader {
+        shard,
+        entries,
+        sequence: None,
+        follows_unacknowledged: false,
+        batch: Default::default(),
+    };
     Append { body: Body::Run(header, vec![0, 0].into()), ..batch(0, 0) }
 }

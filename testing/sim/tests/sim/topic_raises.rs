@@ -26,6 +26,11 @@ fn entry(number: u64) -> NewEntry<String> {
     NewEntry::new(number.to_string()).key(key(number))
 }
 
+/// Whether a gateway may store the key on that shard.
+fn takes(topic: &Topic, key: String, shard: u32) -> bool {
+    Run::new(topic.shard(shard).unwrap()).note_key(topic, key)
+}
+
 fn number(entry: &Entry) -> u64 {
     str::from_utf8(&entry.data).unwrap().parse().unwrap()
 }
@@ -518,9 +523,9 @@ fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
     let (_, appended) = shop.start(EAST, async move |client, topic| {
         // BUG-2603: a gateway can tell an early key from a misplaced one.
         let rising = client.topic("orders").await.unwrap();
-        let coming = BTreeSet::from_iter((0..512).filter(|number| rising.will_accept_key(key(0), *number)));
+        let coming = BTreeSet::from_iter((0..512).filter(|number| takes(&rising, key(0), *number)));
         let hash = rising.key_hash().of(key(0).as_bytes());
-        assert_eq!(coming, [4, 8, 16, 32, 64, 128, 256, 512].map(|count| hash % count).into());
+        assert_eq!(coming, [2, 4, 8, 16, 32, 64, 128, 256, 512].map(|count| hash % count).into());
         let guard = Conditions::new().tag(key(0)).unless_changed(&bookmark);
         client.session().append_if([&topic], entry(0), &guard).await
     });
@@ -544,11 +549,11 @@ fn a_key_that_was_placed_between_two_overlapping_raises_is_early_and_then_old() 
     let by_four = |topic: &Topic, n| topic.key_hash().of(key(n).as_bytes()) % 4;
     let rising = shop.run(EAST, async |client, _| client.topic("orders").await.unwrap());
     assert_eq!(rising.shard_count(), 8);
-    assert!((0..KEYS).all(|n| rising.will_accept_key(key(n), by_four(&rising, n))));
+    assert!((0..KEYS).all(|n| takes(&rising, key(n), by_four(&rising, n))));
     shop.world.clear_filter();
     let raised = shop.wait(&raises[1].1).unwrap();
-    assert!((0..KEYS).all(|n| raised.once_accepted_key(key(n), by_four(&raised, n))));
-    assert!((0..KEYS).all(|n| !raised.once_accepted_key(key(n), by_four(&raised, n) ^ 1)));
+    assert!((0..KEYS).all(|n| takes(&raised, key(n), by_four(&raised, n))));
+    assert!((0..KEYS).all(|n| !takes(&raised, key(n), by_four(&raised, n) ^ 1)));
 }
 
 /// BUG-2500. The client has heard of the fence, and its lookups get the answer of a head that was deposed before that.
@@ -671,4 +676,83 @@ fn a_group_shares_the_new_shards_once_a_region_that_never_heard_is_retired() {
     assert_eq!(working(&mut shop), 2);
     shop.world.order(EAST, AdminCommand::Retire(WEST));
     assert_eq!(working(&mut shop), 4);
+}
+
+/// A run for the entry with this number, from a gateway whose client goes by a count of its own.
+fn placed_by(topic: &Topic, count: u32, number: u64) -> Run {
+    let mut run = Run::new(topic.shard(topic.key_hash().of(key(number).as_bytes()) % count).unwrap());
+    assert!(run.push(&entry(number)).unwrap() && run.note_key(topic, key(number)));
+    run
+}
+
+/// BUG-3052.
+#[test]
+fn a_gateways_runs_stay_on_their_shards_and_in_order_through_raises() {
+    let mut shop = Shop::open(1);
+    let is_open = shop.is_open.clone();
+    let (_, writer) = shop.start(EAST, async move |client, topic| {
+        let (session, mut in_flight, mut count) = (client.session(), VecDeque::new(), 0);
+        while is_open.get() || !in_flight.is_empty() {
+            while is_open.get() && in_flight.len() < 3 {
+                in_flight.push_back(session.submit_run(placed_by(&topic, 2, count)).await);
+                count += 1;
+            }
+            in_flight.pop_front().unwrap().await.unwrap();
+        }
+        count
+    });
+    shop.storm();
+    let count = shop.wait(&writer);
+    assert_each_once_in_key_order(&shop.numbers(WEST), count);
+}
+
+/// BUG-2781. Each key's entries go to its old shard and its new one in turn, and the old shards' members are slow.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_group_keeps_the_order_of_keys_that_a_gateway_places_by_an_older_count() {
+    let mut shop = Shop::open(1);
+    for _ in 0..4 {
+        shop.start(EAST, async |client, topic| {
+            let options = GroupOptions { order: Some(GroupOrder::PerKey), ..Default::default() };
+            let mut member = client.session().join_group("pay", &topic, options).await.unwrap();
+            while let Some(next) = member.next().await {
+                let Ok(entry) = next else { continue };
+                for _ in 0..if entry.shards()[0].number() < 2 { 20 } else { 0 } {
+                    client.session().append(2, "work").await.unwrap();
+                }
+                member.commit_with([1], entry.data).await.ok();
+            }
+        });
+    }
+    let working_after = |shop: &mut Shop, seconds| {
+        shop.world.run_for(Duration::from_secs(seconds));
+        let group = shop.run(EAST, async |client, _| client.describe_group("pay").await.unwrap());
+        group.members.iter().filter(|it| !it.shards.is_empty()).count()
+    };
+    let (results, mut count) = (shop.start_follower(EAST, 1.into()), 0);
+    shop.raise(EAST, 4);
+    assert_eq!(working_after(&mut shop, 8), 4);
+    for (region, pause) in [(WEST, Some(600)), (WEST, None), (EAST, None)] {
+        shop.run(region, async move |client, _| {
+            let (topic, session) = (client.topic("orders").await.unwrap(), client.session());
+            for number in count..count + 4 * KEYS {
+                session
+                    .append_run(placed_by(&topic, [2, 4][(number / KEYS % 2) as usize], number))
+                    .await
+                    .unwrap();
+            }
+        });
+        count += 4 * KEYS;
+        let working = working_after(&mut shop, 10);
+        assert_each_once_in_key_order(&results.borrow(), count);
+        assert_eq!(working, 2);
+        if region == WEST {
+            // A period ends in time, or with its region.
+            if pause.is_none() {
+                shop.world.destroy_region(WEST);
+                shop.world.order(EAST, AdminCommand::Retire(WEST));
+            }
+            assert_eq!(working_after(&mut shop, pause.unwrap_or(10)), 4);
+        }
+    }
 }

@@ -44,3 +44,12 @@ impl Destination {
 
 /// A topic, and the count by which a caller has placed its keys itself.
 pub type PlacedBy = Option<(TopicId, u32)>;
+
+/// How far a run's keys may be from their own shards, if a gateway's client chose the run's.
+#[derive(Clone, Copy, Debug)]
+pub struct KeySpread {
+    pub shard: Shard,
+    /// The greatest common divisor of each key's hash less the shard's number, or zero if there is no key. So any count that
+    /// divides this puts all of the keys on the shard.
+    pub spread: u32,
+}

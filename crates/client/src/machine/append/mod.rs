@@ -34,7 +34,7 @@ use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
 pub(crate) use self::conditions::Chooser;
 pub use self::conditions::Conditions;
-pub use self::destination::{Destination, Destinations, PlacedBy};
+pub use self::destination::{Destination, Destinations, KeySpread, PlacedBy};
 use self::in_flight::Batch;
 pub use self::key::{AppendKey, TokenTag};
 use self::lane_writer::LaneWriter;

@@ -16,7 +16,7 @@ use sennit_wire::{Body, Lane, Refusal, Sequence, Stamp, Time, TopicId, WriterId,
 
 use super::redo::Redo;
 use super::submit::Sender;
-use super::{Batch, Completion, Destination, Destinations, LaneWriter, NoRoom, Pending, PlacedBy};
+use super::{Batch, Completion, Destinations, LaneWriter, NoRoom, Pending};
 use crate::machine::{ClientCore, SessionState};
 use crate::{AppendError, Refused};
 
@@ -56,16 +56,6 @@ struct RefusedEntry<'a> {
 }
 
 impl RefusedBatch {
-    fn topics(&self) -> Vec<TopicId> {
-        let topic = |to: &Destination| to.shard.topic();
-        match &self.batch.redo {
-            Redo::Entries(notes) => notes.iter().filter_map(|note| topic(&note.to)).collect(),
-            Redo::Atomic(atomic) => atomic.0.iter().filter_map(topic).collect(),
-            Redo::Whole(placed_by) => placed_by.iter().map(|(topic, _)| *topic).collect(),
-            Redo::Never(_) => Vec::new(),
-        }
-    }
-
     fn session_of(&self, place: u32) -> &SessionState {
         let sessions = &self.batch.sessions;
         &sessions[sessions.partition_point(|(_, last)| *last < place)].0
@@ -119,13 +109,16 @@ impl ClientCore {
     }
 
     /// What to do with a batch whose caller chose its shards, now that its topic's count is known.
-    pub(super) fn redo_whole(&self, placed_by: PlacedBy) -> Redo {
+    pub(super) fn redo_whole(&mut self, redo: Redo) -> Redo {
         let is_outdated = |(id, modulus)| {
             self.known_topic(id).is_some_and(|it| it.key_modulus() > modulus && it.last_raise().is_some())
         };
-        match placed_by.is_some_and(is_outdated) {
-            true => Redo::Never(Refusal::Resized(self.view.topics.news.fence)),
-            false => Redo::Whole(placed_by),
+        match redo {
+            Redo::Whole(Some(placed_by)) if is_outdated(placed_by) => {
+                Redo::Never(Refusal::Resized(self.view.topics.news.fence))
+            }
+            Redo::Loosely(keys) => self.view.topics.take_refusal_of(keys).map_or(redo, Redo::Never),
+            redo => redo,
         }
     }
 
@@ -136,8 +129,12 @@ impl ClientCore {
             self.expire_refused(now);
             let is_drained =
                 self.appends.writers.values().flat_map(|it| &it.lane_writers).all(LaneWriter::is_empty);
-            let mut topics = self.appends.replay.refused.iter().flat_map(RefusedBatch::topics);
-            if is_drained && topics.all(|topic| self.view.topics.begin_placing(topic)) {
+            let (known, redos) =
+                (&mut self.view.topics, self.appends.replay.refused.iter().map(|it| &it.batch.redo));
+            let is_ready = is_drained
+                && redos.clone().flat_map(Redo::topics).all(|topic| known.begin_placing(topic))
+                && redos.filter_map(Redo::keys).all(|keys| known.prepare_for(keys));
+            if is_ready {
                 self.view.topics.placing = Some(self.view.topics.news.fence);
                 self.replay(now);
                 self.appends.replay.retry_at = Some(now);
@@ -171,7 +168,7 @@ impl ClientCore {
         self.appends.budget.is_lifted = true;
         for refused in own {
             match refused.batch.redo {
-                Redo::Whole(placed_by) => self.replay_whole(now, refused, placed_by),
+                Redo::Whole(_) | Redo::Loosely(_) => self.replay_whole(now, refused),
                 _ => self.replay_entries(now, &[refused]),
             }
         }
@@ -182,10 +179,10 @@ impl ClientCore {
         self.appends.budget.is_lifted = false;
     }
 
-    fn replay_whole(&mut self, now: Time, refused: RefusedBatch, placed_by: PlacedBy) {
+    fn replay_whole(&mut self, now: Time, refused: RefusedBatch) {
         let RefusedBatch { writer, lane, batch, .. } = refused;
         let batch =
-            Batch { redo: self.redo_whole(placed_by), deadline: now + self.view.tuning.timeout, ..batch };
+            Batch { redo: self.redo_whole(batch.redo), deadline: now + self.view.tuning.timeout, ..batch };
         let lane_writer = self.appends.lane_writer(writer, lane).expect("the client's own writer is open");
         let sequence = batch.body.sequence();
         if sequence == Sequence::Batches {

@@ -6,13 +6,14 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence,
-    Shard, Stamp, Time, put_batch_entry_prefix,
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, ProducerBatch, RecordSequence, Refusal, RunHeader,
+    RunOffset, Sequence, Shard, Stamp, Time, checksum64, gcd, put_batch_entry_prefix,
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
+use super::redo::Redo;
 use super::{Batch, NoRoom, Pending};
-use super::{Destination, PlacedBy};
+use super::{Destination, KeySpread, PlacedBy};
 use crate::machine::Topic;
 use crate::machine::{ClientCore, SessionState};
 use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry};
@@ -30,8 +31,16 @@ const RUN_OVERHEAD_BYTES: usize = 256;
 pub struct Run {
     header: RunHeader,
     encoded: Vec<u8>,
-    pub(crate) placed_by: PlacedBy,
+    pub(crate) keys: RunKeys,
     pub(crate) is_synchronous: bool,
+}
+
+/// What a run's caller has said of its keys.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RunKeys {
+    placed_by: PlacedBy,
+    /// As in [`KeySpread`].
+    spread: u32,
 }
 
 impl Run {
@@ -42,20 +51,33 @@ impl Run {
 
     /// The same, with room for entries of about so many bytes.
     pub fn with_capacity(shard: impl Into<Shard>, bytes: usize) -> Self {
-        let header =
-            RunHeader { shard: shard.into(), entries: 0, sequence: None, follows_unacknowledged: false };
+        let header = RunHeader {
+            shard: shard.into(),
+            entries: 0,
+            sequence: None,
+            follows_unacknowledged: false,
+            batch: ProducerBatch::default(),
+        };
         Self {
             header,
-            placed_by: None,
+            keys: RunKeys::default(),
             is_synchronous: false,
             encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)),
         }
     }
 
     /// Makes it an idempotent producer's. It is then appended only if it is that producer's next run on the shard, and
-    /// a repeat succeeds and appends nothing, through any client of this token and region.
+    /// a repeat succeeds and appends nothing, through any client of this token and region. Other entries under the
+    /// numbers of its last five runs are refused.
     pub fn sequenced(mut self, sequence: RecordSequence) -> Self {
         self.header.sequence = Some(sequence);
+        self
+    }
+
+    /// Says that a gateway has made it from this batch, or from part of that. It then counts as a repeat only if the
+    /// batch equals one of its producer's last five.
+    pub fn part_of(mut self, batch: ProducerBatch) -> Self {
+        self.header.batch = batch;
         self
     }
 
@@ -76,8 +98,19 @@ impl Run {
     /// Has it [refused](Refusal::Resized) if the topic's keys have moved since this lookup. That is for a caller that has
     /// [checked its keys](Topic::accepts_key).
     pub fn unless_resized(mut self, topic: &Topic) -> Self {
-        self.placed_by = topic.has_strict_keys().then(|| (topic.id(), topic.key_modulus()));
+        self.keys.placed_by = topic.has_strict_keys().then(|| (topic.id(), topic.key_modulus()));
         self
+    }
+
+    /// Notes the key of one of its entries, for a gateway whose client chose the shard. Returns false if the topic has
+    /// strict keys, and no count that it has had puts the key there.
+    ///
+    /// Such a run stays on its shard through raises. If its keys have moved, per-key groups first go back to the older count.
+    #[must_use]
+    pub fn note_key(&mut self, topic: &Topic, key: impl AsRef<[u8]>) -> bool {
+        let (hash, number) = (topic.key_hash().of(key.as_ref()), self.header.shard.number());
+        self.keys.spread = gcd(hash.abs_diff(number), self.keys.spread);
+        !topic.has_strict_keys() || topic.may_have_placed(hash, number)
     }
 
     /// Returns false, and adds nothing, if the run would then have more than 1 MiB or 65,536 entries. An empty run takes
@@ -113,7 +146,14 @@ impl Run {
 
     /// What [`ClientCore::submit_run`] takes.
     #[doc(hidden)]
-    pub fn into_parts(self) -> (RunHeader, Bytes) {
+    pub fn into_parts(mut self) -> (RunHeader, Bytes) {
+        if let RunHeader {
+            sequence: Some(sequence), entries, batch: ProducerBatch { entries: 0, .. }, ..
+        } = self.header
+        {
+            let digest = checksum64(&self.encoded);
+            self.header.batch = ProducerBatch { first: sequence.first, entries, digest, first_entry: None };
+        }
         (self.header, self.encoded.into())
     }
 }
@@ -183,7 +223,7 @@ impl ClientCore {
         header: RunHeader,
         encoded: &Bytes,
     ) -> Result<PendingRun, NoRoom> {
-        self.submit_placed_run(now, session, (header, encoded), None, false)
+        self.submit_placed_run(now, session, (header, encoded), RunKeys::default(), false)
     }
 
     pub(crate) fn submit_placed_run(
@@ -191,7 +231,7 @@ impl ClientCore {
         now: Time,
         session: &SessionState,
         (header, encoded): (RunHeader, &Bytes),
-        placed_by: PlacedBy,
+        RunKeys { placed_by, spread }: RunKeys,
         is_synchronous: bool,
     ) -> Result<PendingRun, NoRoom> {
         if header.entries == 0 {
@@ -200,6 +240,10 @@ impl ClientCore {
             return Ok(PendingRun::failed(header, refusal));
         }
         let (lane, body) = (self.view.layout.lane_of(header.shard), Body::Run(header, encoded.clone()));
+        let redo = match placed_by {
+            None if spread != 0 => Redo::Loosely(KeySpread { shard: header.shard, spread }),
+            _ => Redo::Whole(placed_by),
+        };
         Ok(PendingRun {
             header,
             pending: self.queue_whole(
@@ -208,7 +252,7 @@ impl ClientCore {
                 lane,
                 (body, is_synchronous),
                 (header.entries, encoded.len()),
-                placed_by,
+                redo,
             )?,
         })
     }
@@ -234,7 +278,7 @@ impl ClientCore {
             Some(Ok(key)) => Body::Keyed(key, encoded.clone()),
             Some(Err(refused)) => return Ok(Pending::failed(AppendError::Refused(refused))),
         };
-        self.queue_whole(now, session, lane, (body, false), (entries, encoded.len()), placed_by)
+        self.queue_whole(now, session, lane, (body, false), (entries, encoded.len()), Redo::Whole(placed_by))
     }
 
     /// Binds a key to the digest of a whole batch, in the key's own lane.
@@ -255,7 +299,7 @@ impl ClientCore {
             self.view.layout.home(key.hash.0),
             (Body::Claim(key, digest), false),
             (1, 0),
-            None,
+            Redo::Whole(None),
         )
     }
 
@@ -266,10 +310,12 @@ impl ClientCore {
         lane: Lane,
         (body, is_synchronous): (Body, bool),
         (entries, bytes): (u32, usize),
-        placed_by: PlacedBy,
+        redo: Redo,
     ) -> Result<Pending, NoRoom> {
         let writer = self.appends.own;
-        if !self.can_place(placed_by.iter().map(|(topic, _)| *topic)) {
+        let is_ready = self.can_place(redo.topics().into_iter())
+            && redo.keys().is_none_or(|keys| self.view.topics.prepare_for(keys));
+        if !is_ready {
             return self.hold(now, lane).map(Pending::failed);
         }
         self.appends.budget.check(lane, Sequence::Batches)?;
@@ -285,7 +331,7 @@ impl ClientCore {
             deadline: now + self.view.tuning.timeout,
             sessions: vec![(session.clone(), entries - 1)],
             completion: Arc::default(),
-            redo: self.redo_whole(placed_by),
+            redo: self.redo_whole(redo),
             placing: Default::default(),
             is_synchronous: session.pace().record_append(Some(now)) || is_synchronous,
         };

@@ -74,7 +74,7 @@ impl Scope {
     /// Those of its topics, in every region.
     pub fn raises(&self, view: &View) -> Vec<Raise> {
         let topics = BTreeSet::from_iter(self.0.iter().filter_map(|set| set.range().0.topic()));
-        topics.iter().filter_map(|id| view.topics.get(id)).flat_map(|topic| topic.raises()).collect()
+        topics.iter().filter_map(|id| view.topics.get(id)).flat_map(|topic| topic.boundaries()).collect()
     }
 
     fn shards(&self, origins: u8) -> Vec<Shard> {

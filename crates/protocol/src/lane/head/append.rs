@@ -213,13 +213,13 @@ impl Head {
 
     /// Checks that an idempotent producer's run is its next.
     fn check_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
-        let Some(run) = pending.produced_run() else { return Ok(()) };
+        let Some((run, batch)) = pending.produced_run() else { return Ok(()) };
         let (capacity, now_ms) = (ctx.setup.tuning.remembered as usize, self.builder.producer_time_ms());
         if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
         let may_be_first = pending.append.body.run().is_some_and(|it| !it.follows_unacknowledged);
-        self.builder.state.producers.check(&run, may_be_first, capacity)
+        self.builder.state.producers.check(&run, &batch, may_be_first, capacity)
     }
 
     /// Checks an append against the limits, its writer's fence and the space on disk.
@@ -290,8 +290,14 @@ impl Head {
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         if let Some(run) = pending.produced_run() {
-            self.builder
-                .change(ctx, Change::Produced { run, stamp: first, now_ms: self.builder.producer_time_ms() });
+            self.builder.change(
+                ctx,
+                Change::ProducedInBatch {
+                    run: run.into(),
+                    stamp: first,
+                    now_ms: self.builder.producer_time_ms(),
+                },
+            );
         }
         let answer =
             pending.reply_to().on_commit_with_timing(receipt, ctx.flow.interval.timing(pending.arrived));

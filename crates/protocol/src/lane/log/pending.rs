@@ -1,8 +1,8 @@
 //! An append that a head has received and has yet to answer, and how its outcome is logged.
 
 use sennit_wire::{
-    Anchor, Append, AppendId, BatchTiming, Body, Lane, Position, Principal, Receipt, Refusal, Response,
-    Stamp, Tagging, Time,
+    Anchor, Append, AppendId, BatchTiming, Body, Lane, Position, Principal, ProducerBatch, Receipt, Refusal,
+    Response, Stamp, Tagging, Time,
 };
 
 use super::record_builder::{OnCommit, RecordBuilder};
@@ -36,8 +36,9 @@ impl PendingAppend {
         body_bytes + gap_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
     }
 
-    pub fn produced_run(&self) -> Option<ProducedRun> {
-        ProducedRun::of(self.principal, self.append.body.run()?)
+    pub fn produced_run(&self) -> Option<(ProducedRun, ProducerBatch)> {
+        let header = self.append.body.run()?;
+        Some((ProducedRun::of(self.principal, header)?, header.batch))
     }
 
     pub fn lookup(&self, builder: &RecordBuilder) -> DedupStatus {

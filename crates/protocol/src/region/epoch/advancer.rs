@@ -10,7 +10,7 @@ use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::joining::try_join;
 use super::provenance::{Provenance, sources};
-use super::raises::{fence_restored_raises, finish_raises};
+use super::raises::{LoosePeriodTimer, end_loose_periods, fence_restored_raises, finish_raises};
 use super::remote_topics::RemoteTopics;
 use super::timing::EpochTiming;
 use super::{catalogue, names};
@@ -42,6 +42,7 @@ pub(crate) struct EpochAdvancer {
     has_logged_counts: bool,
     /// It has finished the raises up to this fence.
     finished_fence: Epoch,
+    pub loose_periods: LoosePeriodTimer,
 }
 
 impl EpochAdvancer {
@@ -57,6 +58,7 @@ impl EpochAdvancer {
             is_epoch_wanted: false,
             has_logged_counts: false,
             finished_fence: Epoch(0),
+            loose_periods: LoosePeriodTimer::default(),
         }
     }
 
@@ -115,6 +117,7 @@ impl EpochAdvancer {
             if self.lanes.iter().all(|lane| lane.epoch > Epoch(0) && lane.newest_entries[origin] <= admitted)
             {
                 finish_raises(ctx, builder, origin, Epoch(admitted.0 + 1));
+                end_loose_periods(ctx, builder, origin, Epoch(u64::MAX), Some(Epoch(admitted.0 + 1)));
             }
         }
     }

@@ -31,7 +31,7 @@ pub(crate) use self::catalogue::{create_topic, delete_topic, set_configs, set_re
 pub(crate) use self::cut::RemoteAdmissions;
 pub(crate) use self::names::claim_name;
 pub(crate) use self::old_leases::OldLeases;
-pub(crate) use self::raises::resize_topic;
+pub(crate) use self::raises::{loosen_keys, resize_topic};
 pub(crate) use self::remote_topics::{send_catalogued, send_retentions};
 use crate::messages::LaneProgress;
 use crate::state::ClusterMap;

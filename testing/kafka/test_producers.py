@@ -1,0 +1,86 @@
+"""What a producer is told is true: an acknowledged batch is stored, and a refused one is not."""
+
+import struct
+
+import pytest
+from confluent_kafka import KafkaError, Producer
+
+from conftest import BINARY
+from members import poll_until
+from wire import LATEST, METADATA, PATIENCE_S, Connection, batch, crc32c
+
+pytestmark = pytest.mark.skipif(not BINARY, reason="Apache Kafka promises less")
+
+
+def stamped_afresh(old):
+    summed = old[21:27] + struct.pack(">qq", 7, 7) + old[43:]
+    return old[:17] + struct.pack(">I", crc32c(summed)) + summed
+
+
+def test_other_records_under_used_numbers_are_no_repeat(cluster, topic):
+    """BUG-3051."""
+    broker = Connection(cluster.brokers()["east-1"])
+    producer = broker.new_producer()
+    stored = batch([b"a", b"b"], producer, 0)
+    assert [broker.produce(topic, it) for it in [stored, stamped_afresh(stored)]] == [(0, 0)] * 2
+    for other in [batch([b"b", b"a"], producer, 0), batch([b"c"], producer, 0), batch([b"c"], producer, 1)]:
+        assert broker.produce(topic, other)[0] != 0
+        assert broker.produce(topic, other) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
+
+
+def test_a_gap_is_reported_once_the_refused_batch_before_it_is_given_up(cluster, topic):
+    """BUG-3061."""
+    broker = Connection(cluster.brokers()["east-1"])
+    producer = broker.new_producer()
+    damaged, second = batch([b"first"], producer, 0).replace(b"first", b"burst"), batch([b"second"], producer, 1)
+    codes = [KafkaError.INVALID_MSG, KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER]
+    assert [broker.produce(topic, it)[0] for it in [damaged, second, second]] == codes
+
+
+def leaders_for_kafkajs(address, topic):
+    answer = Connection(address).call(METADATA, 6, struct.pack(f">ih{len(topic)}s?", 1, len(topic), topic.encode(), False))
+    answer.seek(answer.getvalue().index(topic.encode()) + len(topic))
+    for _ in range(answer.take("?i")[1]):
+        yield answer.take("hii")[2]
+        for _ in ["replicas", "in sync", "offline"]:
+            answer.read(4 * answer.take("i")[0])
+
+
+def test_kafkajs_is_given_one_leader_for_all_partitions(cluster):
+    """BUG-3056."""
+    topics = [cluster.create_topic(8) for _ in range(2)]
+    leaders = [it for address in cluster.brokers().values() for topic in topics for it in leaders_for_kafkajs(address, topic)]
+    assert leaders == leaders[:1] * 48
+
+
+def test_keys_are_taken_in_a_region_whose_count_lost_to_a_rivals(own_cluster):
+    """BUG-3060."""
+    cluster, errors = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2"), []
+    cluster.run("fault", "split", "east", "far")
+    for region, shards in [("east", 4), ("far", 12)]:
+        cluster.run("topic", "create", "orders", "--shards", shards, "--region", region)
+    cluster.run("fault", "heal")
+    producer = Producer({"bootstrap.servers": cluster.bootstrap(), "partitioner": "murmur2_random"})
+    poll_until(lambda: len(producer.list_topics("orders").topics["orders"].partitions) == 12)
+    for n in range(60):
+        producer.produce("orders", b"v", b"key-%d" % n, on_delivery=lambda error, _: errors.append(error))
+    producer.flush(PATIENCE_S)
+    assert errors == [None] * 60
+    for key in [f"key-{n}" for n in range(6)]:
+        assert key in [it["key"] for it in cluster.read("orders", "--key", key)]
+
+
+def test_a_batch_that_is_stored_in_part_has_an_unknown_outcome(own_cluster):
+    """BUG-3058. The disks cannot hold the batch, but have room for its first runs."""
+    cluster, errors = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "1", "--max-bytes", "64MiB"), set()
+    topic, size = cluster.create_topic(), 63 << 20
+    settings = {"retries": 0, "linger.ms": 60_000, "batch.size": size, "message.max.bytes": size, "compression.type": "lz4"}
+    producer = Producer({"bootstrap.servers": cluster.bootstrap()} | settings)
+    producer.produce(topic, b"first")
+    producer.flush(PATIENCE_S)
+    for _ in range(620):
+        producer.produce(topic, bytes(100 << 10), on_delivery=lambda error, _: errors.add(error and error.code()))
+    producer.flush(PATIENCE_S)
+    [(_, end)] = Connection(cluster.brokers()["east-1"]).list_offsets(topic, LATEST)
+    assert 1 < end < 621
+    assert errors == {KafkaError.REQUEST_TIMED_OUT}
