@@ -50,6 +50,7 @@ mod operations;
 mod overrule;
 mod overruled_keys;
 mod pacing;
+mod places_in_raises;
 mod planned_moves;
 mod reader_costs;
 mod restored_regions;

@@ -1,0 +1,51 @@
+"""Small requests that would cost a broker far more than their size."""
+
+import struct
+import time
+
+from wire import LIST_OFFSETS, PATIENCE_S, Connection, one_topic, text
+
+DESCRIBE_CONFIGS, ALTER_CONFIGS = 32, 44
+SET, SUBTRACT = 0, 3
+INVALID_TOPIC = 17
+
+
+def describe_brokers(names):
+    return struct.pack(">i", len(names)) + b"".join(b"\4" + text(name) + struct.pack(">i", -1) for name in names) + b"\0"
+
+
+def test_an_overlong_name_is_not_copied_for_each_partition(cluster):
+    """BUG-3131."""
+    broker = Connection(cluster.brokers()["east-1"])
+    partitions = [struct.pack(">iq", 1, -1)] * 1000
+    broker.send(LIST_OFFSETS, 1, struct.pack(">i", -1) + one_topic("_merged." + "x" * 30_000, partitions))
+    assert broker.is_closed_unanswered()
+
+
+def test_an_oversized_change_of_configs_is_refused_before_it_is_worked_out(cluster, topic):
+    """BUG-3132. Its result would be small enough to store."""
+    changes = [(SET, ",".join("b" * 5000)), (SUBTRACT, ",".join("a" * 5000 + "b"))]
+    listed = b"".join(text("segment.ms") + bytes([operation]) + text(value) for operation, value in changes)
+    body = struct.pack(">ib", 1, 2) + text(topic) + struct.pack(">i", len(changes)) + listed + b"\0"
+    assert Connection(cluster.brokers()["east-1"]).call(ALTER_CONFIGS, 0, body).take("iih")[2] == INVALID_TOPIC
+
+
+def test_a_thing_that_is_named_many_times_is_described_once(cluster):
+    """BUG-3133."""
+    answer = Connection(cluster.brokers()["east-1"]).call(DESCRIBE_CONFIGS, 1, describe_brokers([""] * 10_000))
+    assert answer.take("ii")[1] == 1
+
+
+def test_an_unread_answer_counts_against_the_brokers_memory(own_cluster):
+    """BUG-3133. The answers are too large for the sockets' buffers."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "1")
+    broker, request = Connection(cluster.bootstrap()), describe_brokers([f"{number:x}" for number in range(65_000)])
+    for _ in range(5):
+        broker.send(DESCRIBE_CONFIGS, 1, request)
+    deadline = time.monotonic() + PATIENCE_S
+    while cluster.pool_use("east-1", "kafka_expanded_bytes") == 0:
+        assert time.monotonic() < deadline
+    for _ in range(5):
+        assert broker.receive().take("ii")[1] == 65_000
+    while cluster.pool_use("east-1", "kafka_expanded_bytes") > 0:
+        assert time.monotonic() < deadline

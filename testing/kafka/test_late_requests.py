@@ -1,0 +1,72 @@
+"""Requests that their callers have given up, and changes of settings that race."""
+
+import json
+import struct
+import time
+from contextlib import suppress
+
+from wire import LATEST, Connection, batch, one_topic, text
+
+DELETE_TOPICS, DELETE_RECORDS, ALTER_CONFIGS = 20, 21, 44
+SET = 0
+
+
+def begin_alter(broker, topic, name, value):
+    change = text(name) + bytes([SET]) + text(value)
+    broker.send(ALTER_CONFIGS, 0, struct.pack(">ib", 1, 2) + text(topic) + struct.pack(">i", 1) + change + b"\0")
+
+
+def finish_alter(broker):
+    assert broker.receive().take("iih")[2] == 0
+
+
+def retention(cluster, topic):
+    return json.loads(cluster.run("topic", "describe", topic, "--json"))["retain"]
+
+
+def test_a_woken_broker_carries_out_no_old_request(own_cluster):
+    """BUG-3053. The callers stay connected, as they seem to if the network loses their farewell."""
+    cluster = own_cluster("--regions", "east", "--nodes", "4", "--lanes", "2")
+    deleted, trimmed, written = (cluster.create_topic() for _ in range(3))
+    callers = [Connection(cluster.brokers()["east-4"]) for _ in range(3)]
+    for caller in callers:
+        assert caller.list_offsets(written, LATEST) == [(0, 0)]
+    cluster.run("fault", "pause", "east-4")
+    callers[0].send(DELETE_TOPICS, 1, struct.pack(">i", 1) + text(deleted) + struct.pack(">i", 4000))
+    callers[1].send(DELETE_RECORDS, 0, one_topic(trimmed, [struct.pack(">iq", 0, LATEST)]) + struct.pack(">i", 4000))
+    callers[2].begin_produce(written, batch([b"stale"]))
+    time.sleep(4)
+    cluster.run("topic", "delete", deleted, "--yes")
+    cluster.run("topic", "create", deleted, "--shards", 1)
+    for topic in [deleted, trimmed, written]:
+        cluster.run("append", "--topic", topic, "later")
+    cluster.run("fault", "resume", "east-4")
+    for caller in callers:
+        with suppress(struct.error, ConnectionError):
+            caller.receive()
+    cluster.wait_until_healthy()
+    for topic in [deleted, trimmed, written]:
+        assert [entry["data"] for entry in cluster.read(topic, "--from", "oldest")] == ["later"]
+
+
+def test_a_compacted_topic_keeps_its_records_whatever_races_with_that_change(cluster):
+    """BUG-3054."""
+    brokers = [Connection(address) for address in cluster.brokers().values()][:2]
+    for turn in range(10):
+        topic = cluster.create_topic()
+        changes = [("cleanup.policy", "compact"), ("retention.ms", "2000")][:: 1 if turn % 2 else -1]
+        for broker, change in zip(brokers, changes, strict=True):
+            begin_alter(broker, topic, *change)
+        for broker in brokers:
+            finish_alter(broker)
+        assert retention(cluster, topic) == "forever"
+
+
+def test_a_topics_own_retention_outlasts_a_spell_of_compaction(cluster, topic):
+    """BUG-3054."""
+    cluster.run("topic", "set-retention", topic, "30d")
+    broker = Connection(cluster.brokers()["east-1"])
+    for policy, expected in [("compact", "forever"), ("delete", "30d")]:
+        begin_alter(broker, topic, "cleanup.policy", policy)
+        finish_alter(broker)
+        assert retention(cluster, topic) == expected
