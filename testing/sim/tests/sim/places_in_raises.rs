@@ -69,7 +69,8 @@ fn a_lost_append_to_two_keys_is_not_called_committed_after_a_raise() {
     let stock = Vec::from_iter((0..3u32).filter(|shard| layout.lane_of((*shard).into()) != lost));
     world.drop_messages(move |it| matches!(it.request(), Some(Request::Append(it)) if it.lane == lost));
     run(&mut world, async move |client| {
-        let (topic, writer) = (client.topic("payments").await.unwrap(), client.writer("clerk").await.unwrap());
+        let (topic, writer) =
+            (client.topic("payments").await.unwrap(), client.writer("clerk").await.unwrap());
         for number in 1..=PAYMENTS {
             drop(writer.submit(number, payment(&topic, number), "").await);
         }

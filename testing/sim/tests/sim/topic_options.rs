@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use sennit::{
-    AppendError, BadConditions, BadTopic, Conditions, NewEntry, NewTopic, ReadError, Refused, Retain, Start, Until,
+    AppendError, BadConditions, BadTopic, Conditions, NewEntry, NewTopic, ReadError, Refused, Retain, Start,
+    Until,
 };
 use sennit_sim::{Shape, World};
 use sennit_wire::Origin;

@@ -5,7 +5,7 @@
 
 use std::task::{Poll, ready};
 
-use sennit_wire::{Anchor, Bookmark, Raise};
+use sennit_wire::{Anchor, Bookmark, Raise, Stamp};
 
 use super::cursor::Cursor;
 use super::merge::Stop;
@@ -20,17 +20,28 @@ pub struct Raises {
     ahead: Vec<Raise>,
     /// The next merge is to look at those.
     pub has_news: bool,
-    /// The others, each with a record from after it.
-    passed: Vec<(Raise, Anchor)>,
+    /// The others.
+    passed: Vec<Passed>,
     /// How many of those a group's member has heard of.
     reported: usize,
 }
 
+/// A raise before which the reader has merged everything.
+struct Passed {
+    raise: Raise,
+    /// A record from after it.
+    anchor: Anchor,
+    /// The last entry that had then been merged, if the caller had yet to take it.
+    last_merged: Option<Stamp>,
+}
+
 impl Raises {
-    /// The reader must have given every entry that it has merged.
+    /// Moves it past each raise before which the caller has taken every entry. Entries that were merged and then dropped
+    /// have not been taken.
     pub fn move_past(&self, bookmark: &mut Bookmark) {
-        for &(raise @ Raise { origin, .. }, anchor) in &self.passed {
-            if bookmark.began[origin].max(bookmark.delivered[origin]) < raise.boundary() {
+        for &Passed { raise: raise @ Raise { origin, .. }, anchor, last_merged } in &self.passed {
+            let has_taken_all = last_merged.is_none_or(|last| bookmark.delivered[last.origin()] >= last);
+            if has_taken_all && bookmark.began[origin].max(bookmark.delivered[origin]) < raise.boundary() {
                 (bookmark.began[origin], bookmark.anchors.0[origin]) = (raise.boundary(), anchor);
             }
         }
@@ -47,8 +58,9 @@ impl Pass {
         let has_grown = ready!(self.scope.grow(view));
         (*revision, *ahead) = (view.topics.revision, self.scope.raises(view));
         let place = self.bookmark.lowest_place();
-        ahead
-            .retain(|raise| place[raise.origin] < raise.boundary() && passed.iter().all(|it| it.0 != *raise));
+        ahead.retain(|raise| {
+            place[raise.origin] < raise.boundary() && passed.iter().all(|it| it.raise != *raise)
+        });
         *has_news = !ahead.is_empty();
         Poll::Ready(has_grown)
     }
@@ -74,9 +86,9 @@ impl Pass {
                     .iter()
                     .find(|it| it.stream.lane == self.anchors[origin].lane)
                     .unwrap_or(&cursors[0]);
-                self.raises
-                    .passed
-                    .push((raise, if cursor.has_answered { cursor.anchor() } else { self.anchors[origin] }));
+                let anchor = if cursor.has_answered { cursor.anchor() } else { self.anchors[origin] };
+                let last_merged = self.ready.back().map(|entry| entry.stamp);
+                self.raises.passed.push(Passed { raise, anchor, last_merged });
                 continue;
             } else if is_follower {
                 cursors.iter_mut().for_each(|cursor| cursor.need = cursor.need.max(boundary));
