@@ -314,8 +314,10 @@ pub struct WriterState {
     pub atomics: Vec<u64>,
     /// Atomic numbers at or below this are no longer listed.
     pub forgotten_through: u64,
-    /// As in [`Numbering`].
+    /// Every atomic append that was given a number up to this one is committed.
     pub atomics_through: u64,
+    /// The same for every append to several keys or shards, even if it was batched. Release 0.5 did not vouch for those.
+    pub multiples_through: u64,
     /// The name was in use here before version 0.5, when names had no [owners](crate::Ownership).
     pub predates_owners: bool,
     /// When the lane was last overruled, or zero. It may then have forgotten atomic appends that other lanes still have.

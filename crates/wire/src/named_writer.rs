@@ -12,7 +12,8 @@ pub struct Numbering {
     pub skipped: Vec<(u64, u64)>,
     /// The batch's numbers that an earlier opening passed over.
     pub filled: Vec<u64>,
-    /// Every atomic append that was given a number up to this one is committed.
+    /// Every append to several keys or shards that was given a number up to this one is committed. In format 6, only every
+    /// atomic one is.
     pub atomics_through: u64,
     /// If this is above the lane's, the batch begins an [`Era`].
     pub era: Epoch,

@@ -169,6 +169,9 @@ pub(crate) enum Change {
     NewName(WriterName),
     #[wire(tag = 51)]
     Numbering(WriterName, Box<Numbering>),
+    /// As in [`sennit_wire::WriterState::multiples_through`].
+    #[wire(tag = 59, since = 7)]
+    MultiplesThrough(WriterName, u64),
     /// This origin has logged the claim.
     #[wire(tag = 52)]
     NameClaim(Origin, Box<NameClaim>),
@@ -232,6 +235,7 @@ impl LaneState {
             Change::Fence { name, incarnation } => self.dedup.fence(name, incarnation),
             Change::NewName(name) => self.numberings.add_name(name),
             Change::Numbering(name, numbering) => self.numberings.record(name, &numbering, &mut self.dedup),
+            Change::MultiplesThrough(name, through) => self.numberings.record_multiples(name, through),
             Change::NameClaim(origin, claim) => self.name_owners.record(origin, *claim),
             Change::DoubtNames => self.name_owners.is_incomplete = true,
             Change::NamesLoggedFor(regions) => self.name_owners.logged_for = regions,

@@ -14,6 +14,18 @@ pub(crate) struct Numberings {
     names: PagedMap<WriterName, Gaps>,
     /// As in [`WriterState`].
     pub overruled_ms: u64,
+    #[wire(since = 7)]
+    multiples: PagedMap<WriterName, MultiplesThrough>,
+}
+
+/// As in [`WriterState::multiples_through`].
+#[derive(Clone, Debug, Default, Wire)]
+struct MultiplesThrough(u64);
+
+impl Row for MultiplesThrough {
+    fn weight(&self) -> usize {
+        0
+    }
 }
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -53,9 +65,15 @@ impl Numberings {
         });
     }
 
+    pub fn record_multiples(&mut self, name: WriterName, through: u64) {
+        self.multiples.update(name, Some(MultiplesThrough(0)), |row| row.0 = row.0.max(through));
+        self.multiples.close_beyond(MAX_OPEN_WEIGHT);
+    }
+
     /// Adds what this table knows to what the deduplication table does.
     pub fn complete(&self, name: WriterName, state: WriterState) -> WriterState {
-        let state = WriterState { overruled_ms: self.overruled_ms, ..state };
+        let multiples_through = self.multiples.get(&name).map_or(0, |row| (*row).0);
+        let state = WriterState { overruled_ms: self.overruled_ms, multiples_through, ..state };
         let Some(gaps) = self.names.get(&name) else { return WriterState { predates_owners: true, ..state } };
         WriterState {
             predates_owners: !gaps.is_new,

@@ -119,7 +119,7 @@ impl NamedWriter {
         let answers = placements.iter().zip(ends).map(|((from, shards), end)| {
             let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
             if shards.len() > 1 {
-                self.has_atomic(state, number)
+                self.has_atomic(state, number, is_always_atomic(placements))
             } else {
                 has_batched(state, *from..end, number)
             }
@@ -138,11 +138,13 @@ impl NamedWriter {
         if fence == Epoch(0) { Some(false) } else { any_of(self.writer_states.iter().map(in_lane)) }
     }
 
-    fn has_atomic(&self, state: &WriterState, number: u64) -> Option<bool> {
+    fn has_atomic(&self, state: &WriterState, number: u64, is_always_atomic: bool) -> Option<bool> {
+        let through =
+            |it: &WriterState| if is_always_atomic { it.atomics_through } else { it.multiples_through };
         match state.atomics.binary_search(&number) {
             Ok(_) => Some(true),
             Err(_) if number > state.forgotten_through => Some(false),
-            Err(_) => self.writer_states.iter().any(|it| number <= it.atomics_through).then_some(true),
+            Err(_) => self.writer_states.iter().any(|it| number <= through(it)).then_some(true),
         }
     }
 
@@ -161,6 +163,13 @@ impl NamedWriter {
     pub(super) fn account_through(&self, number: u64) -> u64 {
         self.accounted_through.swap(number, Ordering::Relaxed)
     }
+}
+
+/// Whether an append had several shards whenever it was made. A deleted topic of the same name may have had any count.
+fn is_always_atomic(placements: &[(Epoch, Shards)]) -> bool {
+    let (since, first) = &placements[0];
+    let spans_topics = first.iter().any(|shard| shard.topic() != first[0].topic());
+    spans_topics || *since == Epoch(0) && placements.iter().all(|(_, shards)| shards.len() > 1)
 }
 
 /// Whether a lane has a batched entry with this number, if that would have gone there in these eras.

@@ -17,7 +17,7 @@ pub struct Numberer {
     pub last: u64,
     /// The first and last that were neither submitted nor known to be committed.
     skipped: Option<(u64, u64)>,
-    /// From the oldest that is not known to be committed.
+    /// The appends to several keys or shards, from the oldest that is not known to be committed.
     atomics: VecDeque<(u64, Pending)>,
     lanes: Vec<Told>,
     /// The fence as of which it places keys. See [`sennit_wire::Era`].
@@ -57,18 +57,23 @@ impl Numberer {
         told.batched_through = number.max(previous);
         if number <= previous {
             batch.get_or_insert_default().filled.push(number);
-        } else if self.skipped.is_some_and(|(_, last)| last > previous) {
+        } else if number > previous + 1 && self.skipped.is_some_and(|(_, last)| last > previous) {
             batch.get_or_insert_default().skipped.push((previous + 1, number - 1));
         }
     }
 
-    /// Notes an atomic append, and returns its numbering.
-    pub fn add_atomic(&mut self, number: u64, lane: Lane, pending: Pending) -> Option<Box<Numbering>> {
+    /// Notes an append to several keys or shards. If its keys share a shard it is batched, but under another count it
+    /// would be atomic, and a later opening cannot tell which it was.
+    pub fn add_multiple(&mut self, number: u64, pending: Pending) {
         while self.atomics.front().is_some_and(|(_, it)| matches!(it.try_result(), Some(Ok(_)))) {
             self.atomics.pop_front();
         }
         self.atomics
             .insert(self.atomics.partition_point(|(earlier, _)| *earlier < number), (number, pending));
+    }
+
+    /// The numbering of an atomic append, which has been [noted](Self::add_multiple).
+    pub fn number_atomic(&mut self, lane: Lane) -> Option<Box<Numbering>> {
         let first_in_doubt = self.skipped.map_or(u64::MAX, |(first, _)| first).min(self.atomics[0].0);
         let (told, atomics_through) = (&mut self.lanes[usize::from(lane.0)], first_in_doubt - 1);
         if atomics_through.saturating_sub(told.atomics_through) < ATOMICS_REPORT_INTERVAL {

@@ -51,6 +51,11 @@ impl Pending {
         Self { completion: completion.clone(), place, waker: None }
     }
 
+    /// Another handle on the same outcome.
+    pub(super) fn watch(&self) -> Self {
+        Self::new(&self.completion, self.place)
+    }
+
     pub(crate) fn failed(error: impl Into<AppendError>) -> Self {
         Self::new(&Arc::new(Completion { outcome: Err(error.into()).into(), ..Completion::default() }), 0)
     }

@@ -210,12 +210,15 @@ impl ClientCore {
         if let Some(named) = named {
             writer.numberer.add(named, number);
         }
+        if to.len() > 1 {
+            writer.numberer.add_multiple(number, pending.watch());
+        }
         let lane_writer = &mut writer.lane_writers[usize::from(lane.0)];
         if shards.len() == 1 {
             lane_writer.edit_numbering(|batch| writer.numberer.add_batched(number, lane, batch));
         } else {
             let batch = lane_writer.atomics.waiting.back_mut().expect("it was just queued");
-            batch.numbering = writer.numberer.add_atomic(number, lane, Pending::new(&batch.completion, 0));
+            batch.numbering = writer.numberer.number_atomic(lane);
         }
         Ok(pending)
     }

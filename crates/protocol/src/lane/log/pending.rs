@@ -77,10 +77,11 @@ impl PendingAppend {
         let outcome = AppendOutcome::new(self.principal, &self.append, stamp, refusal);
         let receipt = outcome.receipt();
         if let (Some(numbering), None) = (&self.append.numbering, refusal) {
-            builder.change(
-                ctx,
-                Change::Numbering((self.principal, self.append.id.writer.key), numbering.clone()),
-            );
+            let name = (self.principal, self.append.id.writer.key);
+            builder.change(ctx, Change::Numbering(name, numbering.clone()));
+            if numbering.atomics_through > 0 {
+                builder.change(ctx, Change::MultiplesThrough(name, numbering.atomics_through));
+            }
         }
         builder.change(ctx, Change::RecordOutcome(outcome));
         if let (Some(claim), None) = (&self.claim, refusal) {
