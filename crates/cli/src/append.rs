@@ -214,6 +214,9 @@ impl Append {
     }
 }
 
+/// A line's number, and its append or the reason that it has none.
+type Submitted = (u64, Result<Pending, AppendError>);
+
 struct Destination<'a> {
     session: &'a Session,
     writer: Option<&'a Writer>,
@@ -236,7 +239,7 @@ async fn submit(
     mut lines: Lines,
     to: &Destination<'_>,
     metadata: Option<&Metadata>,
-    submitted: &mpsc::Sender<(u64, Pending)>,
+    submitted: &mpsc::Sender<Submitted>,
 ) -> anyhow::Result<()> {
     let mut numbers = to.writer.map_or(0, Writer::next_number)..;
     while let Some(ready) = lines.recv().await {
@@ -245,10 +248,12 @@ async fn submit(
         {
             // Room comes first, so that nothing is submitted whose outcome would go unreported.
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
-            let pending = match metadata {
-                Some(metadata) => to.submit(number, WithMetadata(&data, metadata)).await,
-                None => {
-                    to.submit(number, parse_json(&data).with_context(|| format!("line {line_number}"))?).await
+            let pending = match (data, metadata) {
+                (Err(refusal), _) => Err(refusal.into()),
+                (Ok(data), Some(metadata)) => Ok(to.submit(number, WithMetadata(&data, metadata)).await),
+                (Ok(data), None) => {
+                    let entry = parse_json(&data).with_context(|| format!("line {line_number}"))?;
+                    Ok(to.submit(number, entry).await)
                 }
             };
             room.send((line_number, pending));
@@ -289,12 +294,12 @@ impl<'a> Receipts<'a> {
         }
     }
 
-    async fn collect(&mut self, mut appends: mpsc::Receiver<(u64, Pending)>) {
+    async fn collect(&mut self, mut appends: mpsc::Receiver<Submitted>) {
         while let Some((line, pending)) = appends.recv().await {
-            if pending.try_result().is_none() {
+            if pending.as_ref().is_ok_and(|it| it.try_result().is_none()) {
                 self.flush();
             }
-            self.note(line, pending.await);
+            self.note(line, async { pending?.await }.await);
             if appends.is_empty() || self.out.len() >= OUTPUT_BUFFER_BYTES {
                 self.flush();
             }

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use sennit::text;
+use sennit::{Refusal, text};
 use tokio::sync::mpsc;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
@@ -13,7 +13,8 @@ const WRAPPING_BYTES: u64 = 6;
 pub struct Line {
     /// From 1, counting blank lines.
     pub number: u64,
-    pub data: Vec<u8>,
+    /// A line that is too long is not read to its end, and is the last.
+    pub data: Result<Vec<u8>, Refusal>,
 }
 
 /// Each item has all the lines that were ready at once.
@@ -21,7 +22,7 @@ pub type Lines = mpsc::Receiver<io::Result<Vec<Line>>>;
 
 pub fn only(data: Vec<u8>) -> Lines {
     let (sender, lines) = mpsc::channel(1);
-    sender.try_send(Ok(vec![Line { number: 1, data }])).expect("a new channel has room");
+    sender.try_send(Ok(vec![Line { number: 1, data: Ok(data) }])).expect("a new channel has room");
     lines
 }
 
@@ -56,13 +57,13 @@ fn read(is_raw: bool, max_bytes: u64, send: impl Fn(Vec<Line>) -> io::Result<()>
             // Any line may have a mark, since `cat` joins files.
             data.drain(..data.len() - text::without_mark(&data).len());
         }
-        // The start of an overlong line is passed on to be refused. The rest must not pass for a line.
-        let is_overlong = data.len() as u64 > max_bytes;
-        if is_raw || is_overlong || !data.trim_ascii().is_empty() {
-            ready.push(Line { number, data });
-        }
-        if is_overlong {
+        // The cluster's limit may have risen since, so neither the start of such a line nor its rest may pass for a line.
+        if data.len() as u64 > max_bytes {
+            ready.push(Line { number, data: Err(Refusal::TooLarge { limit_bytes: max_bytes }) });
             return send(ready);
+        }
+        if is_raw || !data.trim_ascii().is_empty() {
+            ready.push(Line { number, data: Ok(data) });
         }
         if !input.buffer().contains(&b'\n') {
             send(std::mem::take(&mut ready))?;
