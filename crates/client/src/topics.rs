@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use sennit_wire::{
-    Malformed, NewTopic, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId, after_own_prefix,
+    Malformed, NewTopic, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicChange, TopicId,
+    after_own_prefix,
 };
 
 use crate::machine::{
-    AlterConfigs, AwaitTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SetRetention,
+    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SwapSettings,
 };
 use crate::{
     AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError, TrimError,
@@ -39,18 +40,25 @@ impl Client {
     }
 
     /// Sets the [configs](Topic::configs) that are given a value, and removes those that are given none. It needs the grant
-    /// to trim the topic. If regions change a topic's configs concurrently, all end up with one region's.
+    /// to trim the topic. If regions change one config concurrently, all end up with one region's value.
     pub async fn alter_configs(
         &self,
         name: &str,
         changes: BTreeMap<String, Option<String>>,
     ) -> Result<Topic, TopicError> {
-        self.shared().run(AlterConfigs::new(name, changes)).await
+        self.shared().run(ChangeTopic::new(name, TopicChange { retain: None, configs: changes })).await
     }
 
     /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it.
     pub async fn set_retention(&self, name: &str, retain: Retain) -> Result<Topic, TopicError> {
-        self.shared().run(SetRetention::new(name, retain)).await
+        self.shared().run(ChangeTopic::retention(name, retain)).await
+    }
+
+    /// Makes a change unless the topic's retention or configs have changed since this lookup. After false, look the
+    /// topic up again, and work the change out afresh.
+    #[doc(hidden)]
+    pub async fn change_found_topic(&self, topic: &Topic, change: TopicChange) -> Result<bool, TopicError> {
+        Ok(self.shared().run(SwapSettings::new(topic.clone(), change)).await?.has_succeeded)
     }
 
     /// Deletes a topic and all of its entries, here at once and in the other regions as they hear of it. Whatever those
@@ -61,7 +69,12 @@ impl Client {
         if name == sennit_wire::KAFKA_GROUPS_TOPIC {
             return Err(crate::BadTopic::Permanent.into());
         }
-        let topic = self.describe_topic(name).await?;
+        self.delete_found_topic(&self.describe_topic(name).await?).await
+    }
+
+    /// Like [`Self::delete_topic`], but it never deletes a later topic of the same name.
+    #[doc(hidden)]
+    pub async fn delete_found_topic(&self, topic: &Topic) -> Result<(), TopicError> {
         self.shared().run(DeleteTopic::new(topic.id())).await
     }
 
@@ -72,8 +85,13 @@ impl Client {
     /// go on by themselves, with the [`Topic`] that they have. But **tags that are not keys are
     /// [refused](BadConditions::TagNotAKey) from then on**, since their entries might no longer meet.
     pub async fn resize_topic(&self, name: &str, shards: u32) -> Result<Topic, TopicError> {
-        let topic = self.describe_topic(name).await?;
-        self.shared().run(ResizeTopic::new(&topic, shards)).await
+        self.resize_found_topic(&self.describe_topic(name).await?, shards).await
+    }
+
+    /// Like [`Self::resize_topic`], but it never raises a later topic of the same name.
+    #[doc(hidden)]
+    pub async fn resize_found_topic(&self, topic: &Topic, shards: u32) -> Result<Topic, TopicError> {
+        self.shared().run(ResizeTopic::new(topic, shards)).await
     }
 
     /// Gives each whole topic the shards that it has now. It always asks, since an idle client may not have heard of a raise.

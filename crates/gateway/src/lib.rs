@@ -9,6 +9,7 @@
 //! | Its node's identity, TLS and tokens | [`Host`] |
 //! | Connections, with a bound on those that have yet to authenticate | [`accept`] |
 //! | Bounds on what callers hold, shared fairly among tokens | [`Pool`] |
+//! | To know which requests may have been given up | [`Stalls`] |
 //! | An SDK client for each token | [`Clients`] |
 
 mod clients;
@@ -16,6 +17,7 @@ mod descriptors;
 mod handshakes;
 mod host;
 mod pool;
+mod stalls;
 
 pub use clients::Clients;
 pub use descriptors::{file_limit, has_files_to_spare};
@@ -23,3 +25,4 @@ pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host, KAFKA_GROUPS_TOPIC};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
 pub use sennit_transport::Socket;
+pub use stalls::{CALLERS_PATIENCE, Stalls};

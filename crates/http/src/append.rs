@@ -98,7 +98,11 @@ pub async fn reserve(caller: &HttpCaller, bytes: u64) -> Result<Option<Permit>, 
 /// None if the body is longer.
 pub async fn read_up_to(body: Body, limit_bytes: usize) -> Result<Option<Bytes>, Problem> {
     match timeout(HTTP_CALLER_TIMEOUT, to_bytes(body, limit_bytes)).await {
-        Ok(Ok(data)) => Ok(Some(data)),
+        Ok(Ok(data)) => {
+            // If the caller has hung up behind its body, the connection notices that now, and drops the request.
+            tokio::task::yield_now().await;
+            Ok(Some(data))
+        }
         Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => Ok(None),
         Ok(Err(error)) => Err(Problem::short_body(error)),
         Err(_) => Err(Problem::slow_body()),

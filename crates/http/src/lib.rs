@@ -26,6 +26,7 @@ use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Instant;
 
 use axum::Router;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
@@ -35,7 +36,7 @@ use axum::routing::{delete, get, post, put};
 use futures::future::{AbortHandle, Abortable};
 use hyper::service::{Service, service_fn};
 use hyper_util::service::TowerToHyperService;
-use sennit_gateway::{Clients, HandshakeSlot, Permit, Pool, accept, file_limit};
+use sennit_gateway::{Clients, HandshakeSlot, Permit, Pool, Stalls, accept, file_limit};
 use sennit_transport::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -72,6 +73,7 @@ struct HttpState {
     members: groups::Members,
     group_metrics: GroupMetrics,
     health: HealthCache,
+    stalls: Stalls,
     connections: Arc<Pool>,
     readers: Arc<Pool>,
     bodies: Arc<Pool>,
@@ -95,6 +97,7 @@ pub async fn serve(
         members: groups::Members::default(),
         group_metrics: GroupMetrics::default(),
         health: HealthCache::default(),
+        stalls: Stalls::default(),
         connections: host.pool("http_connections", max_connections),
         readers: host.pool("http_readers", MAX_READERS),
         bodies: host.pool("http_body_bytes", MAX_BODY_BYTES),
@@ -117,7 +120,13 @@ pub async fn serve(
             state.group_metrics.forget_revoked(&*state.host);
         }
     };
-    tokio::join!(callers, upkeep, state.clients.close_revoked(), state.console.close_idle());
+    tokio::join!(
+        callers,
+        upkeep,
+        state.clients.close_revoked(),
+        state.console.close_idle(),
+        state.stalls.watch()
+    );
 }
 
 fn routes() -> Router<Arc<HttpState>> {
@@ -183,6 +192,12 @@ async fn serve_connection(
         let caller = HttpCaller::identify(&state, request.headers(), &abort, &pace).and_then(|caller| {
             if let Some(filter) = &state.cross_site {
                 filter.check(request.uri().path(), request.headers())?;
+            }
+            // The refusal closes the connection, and with it any as old that are behind this one.
+            if !request.method().is_safe() && state.stalls.may_have_held(Instant::now()) {
+                return Err(Problem::unavailable(
+                    "this node has just stalled, so the request may be an old one",
+                ));
             }
             if permit.borrow().is_none() {
                 permit.replace(state.connections.try_acquire_connection(&caller.holder));

@@ -86,6 +86,9 @@ pub async fn begin(
         }
         Arrival::Other(request) => request,
     };
+    if caller.presence.check().is_err() {
+        return Ok(ready(Ok(Frame::default())).boxed_local());
+    }
     let host = &*caller.broker.host;
     let frame = match request.key {
         ApiKey::ApiVersions => list_versions(&request),
@@ -120,7 +123,7 @@ pub async fn begin(
         | ApiKey::DeleteGroups => group::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
-    Ok(ready(frame.map(Frame::from)).boxed_local())
+    Ok(ready(frame.and_then(|frame| request.charge_for(frame))).boxed_local())
 }
 
 /// A decoded request can be a hundred times the size of its frame, so only one that carries records may be large.

@@ -7,6 +7,7 @@ use sennit::{Client, ClientOptions, ConnectError};
 use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
 
 use crate::group::Coordinators;
+use crate::presence::Presence;
 use crate::producer_ids::ProducerIds;
 use crate::unacknowledged::Unacknowledged;
 
@@ -15,6 +16,8 @@ const MAX_CONNECTIONS: u64 = 16_384;
 const FILES_PER_CONNECTION: u64 = 16;
 /// For requests that are arriving, or have yet to be answered.
 const MAX_REQUEST_BYTES: usize = 256 << 20;
+/// For what requests grow by when they are decoded, and for answers to other requests than fetches.
+const MAX_EXPANDED_BYTES: usize = 256 << 20;
 /// For what compressed batches grow by, until they have been submitted.
 const MAX_DECOMPRESSED_BYTES: usize = 256 << 20;
 /// For fetched records that their consumers have yet to take.
@@ -43,6 +46,7 @@ pub struct Broker {
     pub groups: Coordinators,
     pub connections: Arc<Pool>,
     pub request_bytes: Arc<Pool>,
+    pub expanded_bytes: Arc<Pool>,
     pub decompressed_bytes: Arc<Pool>,
     pub answer_bytes: Arc<Pool>,
     pub cursors: Arc<Pool>,
@@ -57,6 +61,7 @@ impl Broker {
             groups: Coordinators::new(host.clone()),
             connections: host.pool("kafka_connections", max_connections),
             request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),
+            expanded_bytes: host.pool("kafka_expanded_bytes", MAX_EXPANDED_BYTES),
             decompressed_bytes: host.pool("kafka_decompressed_bytes", MAX_DECOMPRESSED_BYTES),
             answer_bytes: host.pool("kafka_answer_bytes", MAX_ANSWER_BYTES),
             cursors: host.pool("kafka_cursors", MAX_CURSORS),
@@ -83,12 +88,18 @@ pub struct Caller {
     pub broker: Arc<Broker>,
     /// Those of the thread that serves it.
     pub clients: Arc<Clients>,
+    pub presence: Presence,
     pub credentials: Credentials,
     pub holder: Holder,
     pub unacknowledged: Arc<Unacknowledged>,
 }
 
 impl Caller {
+    /// False once its token has been revoked.
+    pub fn is_in_force(&self) -> bool {
+        self.broker.host.is_valid(&self.credentials.authorization.fingerprint)
+    }
+
     pub async fn client(&self) -> Result<Client, ConnectError> {
         self.clients.get(&self.credentials).await
     }

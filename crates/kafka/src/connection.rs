@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::FutureExt;
-use futures::future::{Abortable, Pending, abortable, pending, try_join3};
+use futures::future::{Abortable, Pending, abortable, pending, ready, try_join3};
 use kafka_protocol::messages::ApiKey;
-use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket};
+use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -20,11 +20,13 @@ use tracing::debug;
 
 use crate::api::{self, Arrival};
 use crate::balance::Balancer;
+use crate::bounds::Budget;
 use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Prefix};
 use crate::in_flight::{InFlight, Streak};
+use crate::presence::Presence;
 use crate::sasl;
 use crate::unacknowledged::Unacknowledged;
 
@@ -51,6 +53,7 @@ pub struct Thread {
     pub broker: Arc<Broker>,
     pub clients: Arc<Clients>,
     pub readers: Rc<Readers>,
+    pub stalls: Arc<Stalls>,
     pub balancer: Balancer,
     /// Those of all the broker's threads.
     pub inboxes: Vec<mpsc::UnboundedSender<Connection>>,
@@ -73,6 +76,13 @@ pub struct Connection {
 struct Move {
     to: usize,
     prefix: Prefix,
+}
+
+/// A request that has been read, and has yet to begin.
+struct Received {
+    arrival: Arrival,
+    at: Instant,
+    permit: Permit,
 }
 
 pub async fn greet(thread: Rc<Thread>, tcp: TcpStream, address: SocketAddr, slot: HandshakeSlot) {
@@ -121,6 +131,7 @@ impl Connection {
         let caller = Arc::new(Caller {
             broker: thread.broker.clone(),
             clients: thread.clients.clone(),
+            presence: Presence::new(thread.stalls.clone()),
             credentials: self.credentials.clone(),
             unacknowledged: self.unacknowledged.clone(),
             holder: self.holder.clone(),
@@ -128,8 +139,14 @@ impl Connection {
         let ((input, output), (begun, due)) =
             (tokio::io::split(&mut self.socket), mpsc::channel(MAX_UNANSWERED));
         let ((arrived, waiting), in_flight) = (mpsc::channel(MAX_WAITING), InFlight::default());
-        // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
-        let receiving = receive(&caller, &thread.balancer, &in_flight, self.prefix, input, arrived).map(Ok);
+        // A producer with `acks=0` may hang up as soon as it has sent. So its records are still appended.
+        let receiving = receive(&caller, &thread.balancer, &in_flight, self.prefix, input, arrived);
+        let receiving = receiving.map(|ended| {
+            if ended.as_ref().is_err_and(|error| error.is::<io::Error>()) {
+                caller.presence.record_hang_up();
+            }
+            Ok(ended)
+        });
         let stages = try_join3(
             receiving,
             begin_requests(&caller, Fetcher::new(thread.readers.clone()), waiting, begun),
@@ -179,7 +196,7 @@ async fn receive(
     in_flight: &InFlight,
     mut first: Option<Prefix>,
     mut input: impl AsyncRead + Unpin,
-    arrived: mpsc::Sender<(Arrival, Permit)>,
+    arrived: mpsc::Sender<Received>,
 ) -> Result<Move> {
     let mut counted_in = None;
     loop {
@@ -196,28 +213,42 @@ async fn receive(
             }
         }
         prefix.check_size(api::max_request_bytes(prefix.key))?;
+        let at = Instant::now();
         let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
         let request =
             timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
         in_flight.record_request();
-        place.send((api::arrive(caller, request, in_flight.is_at_limit()).await?, permit));
+        let request = request.charged_to(Budget::new(&caller.broker.expanded_bytes, &caller.holder));
+        place.send(Received {
+            arrival: api::arrive(caller, request, in_flight.is_at_limit()).await?,
+            at,
+            permit,
+        });
     }
 }
 
 async fn begin_requests(
     caller: &Arc<Caller>,
     mut fetcher: Fetcher,
-    mut waiting: mpsc::Receiver<(Arrival, Permit)>,
+    mut waiting: mpsc::Receiver<Received>,
     begun: mpsc::Sender<(Answer, Permit)>,
 ) -> Result<()> {
     let mut streak = Streak::default();
     loop {
         let place = begun.reserve().await?;
+        if caller.presence.is_turned_away() {
+            // It still gets the answers that are due, so that it repeats nothing that was carried out.
+            let end = ready(Err(anyhow!("it may have given its requests up"))).boxed_local();
+            place.send((end, caller.broker.request_bytes.acquire_nothing(&caller.holder)));
+            return Ok(());
+        }
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
-            Ok(Some((arrival, permit))) => {
+            Ok(Some(Received { arrival, at, permit })) => {
                 if matches!(arrival, Arrival::Other(_)) {
                     drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?);
                 }
+                ensure!(caller.is_in_force(), "its token was revoked");
+                caller.presence.begin_request(at);
                 place.send((api::begin(caller, &mut fetcher, &mut streak, arrival).await?, permit))
             }
             Ok(None) => return Ok(()),
@@ -274,7 +305,7 @@ async fn in_time(write: impl Future<Output = io::Result<()>>) -> Result<()> {
 }
 
 async fn await_revocation(caller: &Caller) {
-    while caller.broker.host.is_valid(&caller.credentials.authorization.fingerprint) {
+    while caller.is_in_force() {
         sleep(REVOCATION_INTERVAL).await;
     }
 }

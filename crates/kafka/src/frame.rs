@@ -1,12 +1,17 @@
 //! Kafka's frames: a length, a header and a body. A frame that cannot be understood ends its connection, as in Kafka.
 
+use std::io;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::{ApiKey, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
+use parking_lot::Mutex;
 use sennit_gateway::Permit;
 use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::bounds::{Bounded, Budget};
 
 /// The key and the version, which begin every header.
 const KIND_BYTES: usize = 4;
@@ -57,11 +62,15 @@ impl Prefix {
         frame.put_i16(self.key as i16);
         frame.put_i16(self.version);
         while frame.has_remaining_mut() {
-            ensure!(input.read_buf(&mut frame).await? > 0, "the caller left in the middle of a request");
+            if input.read_buf(&mut frame).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof))
+                    .context("the caller left in the middle of a request");
+            }
         }
         let mut body = frame.into_inner().freeze();
-        let header = RequestHeader::decode(&mut body, self.key.request_header_version(self.version))?;
-        Ok(Request { key: self.key, header, body })
+        let mut header = RequestHeader::decode(&mut body, self.key.request_header_version(self.version))?;
+        header.bound()?;
+        Ok(Request { key: self.key, header, body, budget: None, decoded: Mutex::default() })
     }
 }
 
@@ -70,6 +79,10 @@ pub struct Request {
     pub key: ApiKey,
     pub header: RequestHeader,
     body: Bytes,
+    /// None before its caller has authenticated, when requests are few and small.
+    budget: Option<Budget>,
+    /// For its decoded form, and what its handler makes of that.
+    decoded: Mutex<Option<Permit>>,
 }
 
 impl Request {
@@ -77,9 +90,25 @@ impl Request {
         self.header.request_api_version
     }
 
-    pub fn decode<Body: Decodable>(&self) -> Result<Body> {
-        Body::decode(&mut self.body.clone(), self.version())
-            .with_context(|| format!("a {:?} request is malformed", self.key))
+    pub fn charged_to(self, budget: Budget) -> Self {
+        Self { budget: Some(budget), ..self }
+    }
+
+    pub fn decode<Body: Decodable + Bounded>(&self) -> Result<Body> {
+        let mut body = Body::decode(&mut self.body.clone(), self.version())
+            .with_context(|| format!("a {:?} request is malformed", self.key))?;
+        *self.decoded.lock() = self.charge(body.bound()?)?;
+        Ok(body)
+    }
+
+    /// Counts its answer against the broker's memory until that has been sent.
+    pub fn charge_for(&self, answer: Bytes) -> Result<Frame> {
+        *self.decoded.lock() = None;
+        Ok(Frame { _permit: self.charge(answer.len())?, pieces: vec![answer] })
+    }
+
+    fn charge(&self, bytes: usize) -> Result<Option<Permit>> {
+        self.budget.as_ref().map_or(Ok(None), |budget| budget.charge(self.body.len(), bytes))
     }
 
     /// The frame that answers it.

@@ -7,6 +7,8 @@
 //! |---|---|
 //! | `frame`, `fetched` | How is a request read, and its answer written? |
 //! | `failure` | Which of Kafka's codes stands for an error? |
+//! | `bounds` | How much memory may a request cost? |
+//! | `presence` | Is its caller still waiting? |
 //! | `compression`, `batch` | How are records encoded? |
 //! | `producer_ids` | How does an idempotent producer get its id? |
 //! | `broker` | What do all connections share, and who is calling? |
@@ -26,6 +28,7 @@ mod admin;
 mod api;
 mod balance;
 mod batch;
+mod bounds;
 mod broker;
 mod compression;
 mod connection;
@@ -41,6 +44,7 @@ mod in_flight;
 mod list_offsets;
 mod metadata;
 mod partition;
+mod presence;
 mod produce;
 mod producer_ids;
 mod read_ahead;
@@ -104,6 +108,7 @@ impl BrokerThread {
         let thread = Rc::new(Thread {
             clients: Arc::new(Clients::new(broker.host.clone(), broker::adjust)),
             readers: Rc::default(),
+            stalls: Arc::default(),
             balancer: Balancer::new(number, loads),
             inboxes,
             broker,
@@ -118,6 +123,6 @@ impl BrokerThread {
                 spawn_local(connection.serve(thread.clone()));
             }
         };
-        tokio::join!(callers, moved_here, thread.clients.close_revoked());
+        tokio::join!(callers, moved_here, thread.clients.close_revoked(), thread.stalls.watch());
     }
 }

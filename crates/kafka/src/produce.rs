@@ -59,7 +59,10 @@ pub async fn begin(
     ensure!(unacknowledged.count() + batches <= MAX_UNACKNOWLEDGED, "too many batches are unacknowledged");
     streak.record(&topic_data);
     let is_synchronous = is_at_limit && streak.is_long();
-    let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
+    let passed = barrier.await.map_err(|error| error.to_string());
+    // A producer with `acks=0` waits for nothing, and so repeats nothing.
+    let awaited = if acks == 0 { Ok(()) } else { caller.presence.check().map_err(|failure| failure.reason) };
+    let passed = passed.and(awaited).map_err(|reason| Failure::new(ResponseError::NotEnoughReplicas, reason));
     let mut submitter = Submitter {
         caller,
         session: client.session(),

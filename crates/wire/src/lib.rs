@@ -41,6 +41,7 @@ mod tagging;
 mod time;
 mod token;
 mod topic;
+mod topic_settings;
 mod version;
 
 pub use append::*;
@@ -79,4 +80,5 @@ pub use tagging::*;
 pub use time::*;
 pub use token::*;
 pub use topic::*;
+pub use topic_settings::*;
 pub use version::*;

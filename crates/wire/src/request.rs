@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::{
     Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Ownership,
     Position, Read, ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection, Report,
-    Retain, Selection, SettingsRefusal, ShardRanges, SharedCutoff, SignedCommit, Stamp, Stream, StreamState,
+    Selection, SettingsRefusal, ShardRanges, SharedCutoff, SignedCommit, Stamp, Stream, StreamState,
     TlsFault, TopicId, TopicListing, Wire, WriterId, WriterState,
 };
 
@@ -73,20 +73,15 @@ pub enum Request {
         id: u64,
         topic: NewTopic,
     },
-    /// To the epoch lane's head: changes a topic's retention, if this is its next revision. Either way the answer
-    /// lists that id. So a request that was long delayed cannot undo a later one.
-    SetRetention {
+    /// To the epoch lane's head: changes a topic's retention and configs, if they still have
+    /// [this digest](crate::TopicDefinition::settings_digest). So a request that was long delayed cannot undo a later one.
+    /// Either way the answer lists that id.
+    ChangeTopic {
         id: u64,
         topic: TopicId,
-        revision: u64,
-        retain: Retain,
-    },
-    /// Like [`Self::SetRetention`], for all of a topic's configs.
-    SetConfigs {
-        id: u64,
-        topic: TopicId,
-        revision: u64,
-        configs: crate::Configs,
+        /// None only asks.
+        digest: Option<u64>,
+        change: crate::TopicChange,
     },
     /// To a lane's head: raises the cutoffs of some of its shards.
     Trim {

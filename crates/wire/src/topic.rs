@@ -8,8 +8,8 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Decoder, Encoder, Epoch, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, Stamp,
-    TopicId, Trailing, Wire,
+    ConfigRevisions, Decoder, Encoder, Epoch, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin,
+    Schema, Shard, Stamp, TopicId, Trailing, Wire,
 };
 
 /// Once a region knows of this many topics, only administrators may create more, and only [`MAX_TOPICS_PER_TOKEN`].
@@ -91,6 +91,7 @@ pub struct TopicDefinition {
     pub options: TopicOptions,
     /// The last period of each origin and stride.
     pub loose_periods: BTreeMap<(Origin, u32), LoosePeriod>,
+    pub config_revisions: ConfigRevisions,
 }
 
 /// The default is what a topic from before format 6 has.
@@ -99,7 +100,7 @@ pub struct TopicOptions {
     pub key_hash: KeyHash,
     /// The opposite of [`NewTopic::strict_keys`].
     pub is_lax: bool,
-    /// How often the configs have been changed.
+    /// The revision of each config that has [none of its own](ConfigRevisions).
     pub configs_revision: u64,
     pub configs: Configs,
     /// How many topics had the name before this one, and were deleted. Each has [an id of its own](TopicId::incarnation).
@@ -367,25 +368,14 @@ pub fn validate_configs(configs: &Configs) -> Result<(), BadTopic> {
 
 impl TopicOptions {
     /// A region keeps the hash that it had first (K1). Hashes differ only if regions of two releases created one name.
-    /// Of concurrent changes to the configs, every region keeps the same one.
-    fn merged(&self, other: &Self) -> Self {
-        let (configs_revision, configs) =
-            (self.configs_revision, &self.configs).max((other.configs_revision, &other.configs));
+    fn merged(&self, other: &Self, configs: Configs) -> Self {
+        let configs_revision = self.configs_revision.max(other.configs_revision);
         let is_lax = self.is_lax || other.is_lax || self.key_hash != other.key_hash;
         let is_deleted = self.is_deleted || other.is_deleted;
         let (raised_to, raises) = (self.raised_to.max(other.raised_to), &self.raises | &other.raises);
         let group_topics =
             self.group_topics.as_ref().zip(other.group_topics.as_ref()).map(|(one, other)| one | other);
-        Self {
-            group_topics,
-            is_lax,
-            configs_revision,
-            configs: configs.clone(),
-            is_deleted,
-            raised_to,
-            raises,
-            ..*self
-        }
+        Self { group_topics, is_lax, configs_revision, configs, is_deleted, raised_to, raises, ..*self }
     }
 }
 
@@ -541,6 +531,7 @@ impl TopicDefinition {
             key_stride: 0,
             options: TopicOptions { key_hash, ..TopicOptions::default() },
             loose_periods: BTreeMap::new(),
+            config_revisions: ConfigRevisions::new(),
         }
     }
 
@@ -560,11 +551,12 @@ impl TopicDefinition {
         ));
         let is_same_hash = self.options.key_hash == other.options.key_hash;
         let key_stride = if is_same_hash { gcd(self.key_stride, other.key_stride) } else { 1 };
-        let options = TopicOptions { incarnation, ..self.options.merged(&other.options) };
         let mut loose_periods = self.loose_periods.clone();
         for (key, theirs) in &other.loose_periods {
             loose_periods.entry(*key).and_modify(|ours| *ours = *theirs.max(ours)).or_insert(*theirs);
         }
+        let (configs, config_revisions) = self.merged_configs(other);
+        let options = TopicOptions { incarnation, ..self.options.merged(&other.options, configs) };
         Self {
             name: name.clone(),
             shards,
@@ -572,6 +564,7 @@ impl TopicDefinition {
             key_stride,
             options,
             loose_periods,
+            config_revisions,
         }
     }
 
@@ -666,17 +659,19 @@ impl TopicDefinition {
     /// The catalogue keeps each region's count inside the definition, where format 4 put it.
     pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
         let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
-        (((fields, key_moduli), self.options.clone()), Trailing(self.loose_periods.clone()))
-            .to_bytes()
-            .encode(out);
+        let of_format_7 = (self.loose_periods.clone(), self.config_revisions.clone());
+        (((fields, key_moduli), self.options.clone()), Trailing(of_format_7)).to_bytes().encode(out);
     }
 
     pub fn decode_with(input: &mut Decoder) -> Result<(Self, BTreeMap<Origin, u32>), Malformed> {
         let input = &mut Decoder::new(Wire::decode(input)?);
         let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
         let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
-        let Trailing(loose_periods) = Wire::decode(input)?;
-        Ok((Self { name, shards, retention, key_stride, options, loose_periods }, key_moduli))
+        let Trailing((loose_periods, config_revisions)) = Wire::decode(input)?;
+        Ok((
+            Self { name, shards, retention, key_stride, options, loose_periods, config_revisions },
+            key_moduli,
+        ))
     }
 }
 

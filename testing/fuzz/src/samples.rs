@@ -76,7 +76,11 @@ impl Samples {
         self.value("request", &Request::CreateTopic { id: 1, topic });
         self.value("request", &Request::Topics { id: 1, from: TopicId(5), limit: 9 });
         let topic = TopicId::of("orders").unwrap();
-        self.value("request", &Request::SetRetention { id: 1, topic, revision: 2, retain: Retain::Forever });
+        let change = sennit_wire::TopicChange {
+            retain: Some(Retain::Forever),
+            configs: [("name".into(), Some("value".into()))].into(),
+        };
+        self.value("request", &Request::ChangeTopic { id: 1, topic, digest: Some(2), change });
         let (lane, shards) = (sennit_wire::Lane(0), vec![sennit_wire::Shard(0)]);
         let cutoffs = vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen }];
         self.value("request", &Request::Trim { id: 1, lane, cutoffs, seen: Vec::new() });

@@ -374,8 +374,7 @@ impl Calls {
                 Some(
                     Request::Topics { .. }
                     | Request::CreateTopic { .. }
-                    | Request::SetRetention { .. }
-                    | Request::SetConfigs { .. }
+                    | Request::ChangeTopic { .. }
                     | Request::ResizeTopic { .. }
                     | Request::LoosenKeys { .. }
                     | Request::DeleteTopic { .. },

@@ -33,6 +33,7 @@ mod shared_ends;
 mod signed_commits;
 mod subscriptions;
 mod topic;
+mod topic_change;
 mod topic_checks;
 mod topic_key;
 mod topics;
@@ -77,11 +78,11 @@ pub(crate) use self::read::{FindLandmark, Landmark, SampleStamps, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
+pub use self::topic_change::ChangeTopic;
+pub(crate) use self::topic_change::SwapSettings;
 pub(crate) use self::topic_checks::DeletionWatch;
 pub use self::topic_key::{KeyLocation, ShardOrKey, TopicKey};
-pub use self::topics::{
-    AlterConfigs, AwaitTopic, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SetRetention, Topic,
-};
+pub use self::topics::{AwaitTopic, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, Topic};
 pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;

@@ -1,11 +1,10 @@
 //! Creating topics, and looking them up in the epoch lane's catalogue.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_wire::{
-    BadTopic, Configs, Epoch, MAX_INCARNATIONS, NewTopic, Request, Response, Retain, Selection, Shard,
-    Shards, Stamp, TOPICS_PER_PAGE, Time, TopicId, validate_configs,
+    BadTopic, Epoch, MAX_INCARNATIONS, NewTopic, Request, Response, Retain, Selection, Shard, Shards, Stamp,
+    TOPICS_PER_PAGE, Time, TopicId,
 };
 
 use super::calls::{CallId, Target};
@@ -47,7 +46,10 @@ impl ClientCore {
 }
 
 /// Takes a call's topics and the clock that they are as of, and remembers them.
-fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
+pub(super) fn take_topics(
+    ctx: &mut OpContext,
+    call: CallId,
+) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
     take_topics_since(ctx, call, TopicNews::default(), Stamp::ZERO)
 }
 
@@ -379,114 +381,6 @@ impl ResizeTopic {
 }
 
 impl Operation for ResizeTopic {
-    type Output = Result<Topic, TopicError>;
-
-    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
-        self.step(ctx).transpose()
-    }
-
-    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
-        Err(TopicError::Unavailable)
-    }
-}
-
-/// Changes a topic's retention, here at once and in the other regions as they hear of it. Repeating it is safe.
-pub struct SetRetention {
-    name: String,
-    /// Known once it has asked.
-    topic: Option<TopicId>,
-    retain: Retain,
-    /// Zero at first, which only asks what the present one is.
-    revision: u64,
-    call: Option<CallId>,
-}
-
-impl SetRetention {
-    pub fn new(name: &str, retain: Retain) -> Self {
-        Self { name: name.into(), topic: None, retain, revision: 0, call: None }
-    }
-
-    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
-        let (topic, lane) = (self.topic.unwrap_or(TopicId::of(&self.name)?), ctx.view.layout.epoch_lane());
-        self.retain = self.retain.validate_for(&self.name)?;
-        if let Some(outage) = ctx.view.outage {
-            return Err(TopicError::Outage(outage));
-        }
-        loop {
-            let request =
-                |id| Request::SetRetention { id, topic, revision: self.revision, retain: self.retain };
-            let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-            let Some((_, mut topics)) = take_topics(ctx, call)? else {
-                return Ok(None);
-            };
-            let found = topics.pop().filter(|found| {
-                found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
-            });
-            let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
-            if found.retain() == self.retain {
-                return Ok(Some(found));
-            }
-            self.topic = Some(found.id);
-            (self.revision, self.call) = (found.listing.definition.retention.revision() + 1, None);
-        }
-    }
-}
-
-impl Operation for SetRetention {
-    type Output = Result<Topic, TopicError>;
-
-    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
-        self.step(ctx).transpose()
-    }
-
-    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
-        Err(TopicError::Unavailable)
-    }
-}
-
-/// Sets or removes some of a topic's configs, by compare-and-swap on their revision. Repeating it is safe.
-pub struct AlterConfigs {
-    name: String,
-    /// Known once it has asked.
-    topic: Option<TopicId>,
-    changes: BTreeMap<String, Option<String>>,
-    call: Option<CallId>,
-}
-
-impl AlterConfigs {
-    pub fn new(name: &str, changes: BTreeMap<String, Option<String>>) -> Self {
-        Self { name: name.into(), topic: None, changes, call: None }
-    }
-
-    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
-        let (topic, head) =
-            (self.topic.unwrap_or(TopicId::of(&self.name)?), Target::Head(ctx.view.layout.epoch_lane()));
-        if let Some(outage) = ctx.view.outage {
-            return Err(TopicError::Outage(outage));
-        }
-        // Revision 0 only asks what they are.
-        let question = |id| Request::SetConfigs { id, topic, revision: 0, configs: Configs::new() };
-        let call = *self.call.get_or_insert_with(|| ctx.ask(head, question));
-        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
-        let found = topics.pop().filter(|found| {
-            found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
-        });
-        let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
-        let mut configs = found.configs().clone();
-        configs.retain(|name, _| !self.changes.contains_key(name));
-        configs.extend(self.changes.iter().filter_map(|(name, value)| Some((name.clone(), value.clone()?))));
-        if configs == *found.configs() {
-            return Ok(Some(found));
-        }
-        validate_configs(&configs)?;
-        let topic = *self.topic.insert(found.id);
-        let revision = found.listing.definition.options.configs_revision + 1;
-        self.call = Some(ctx.ask(head, |id| Request::SetConfigs { id, topic, revision, configs }));
-        Ok(None)
-    }
-}
-
-impl Operation for AlterConfigs {
     type Output = Result<Topic, TopicError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {

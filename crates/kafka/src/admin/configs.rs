@@ -1,6 +1,6 @@
 //! DescribeConfigs and IncrementalAlterConfigs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
@@ -13,11 +13,12 @@ use kafka_protocol::messages::{
     DescribeConfigsRequest, DescribeConfigsResponse, IncrementalAlterConfigsRequest,
     IncrementalAlterConfigsResponse,
 };
-use sennit::{Client, TopicError};
-use sennit_wire::validate_configs;
+use sennit::{BadTopic, Client, Refusal, Topic, TopicError, TopicId};
+use sennit_wire::{MAX_CONFIGS_BYTES, TopicChange, validate_configs};
 
 use super::settings;
 use crate::Options;
+use crate::broker::Caller;
 use crate::failure::Failure;
 
 const TOPIC_RESOURCE: i8 = 2;
@@ -82,13 +83,13 @@ async fn describe_one(
 }
 
 pub async fn alter(
+    caller: &Caller,
     client: &Client,
-    options: &Options,
     request: IncrementalAlterConfigsRequest,
 ) -> IncrementalAlterConfigsResponse {
     let mut responses = Vec::new();
     for resource in request.resources {
-        let failure = alter_one(client, options, &resource, request.validate_only).await.err();
+        let failure = alter_one(caller, client, &resource, request.validate_only).await.err();
         responses.push(
             AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type)
@@ -101,8 +102,8 @@ pub async fn alter(
 }
 
 async fn alter_one(
+    caller: &Caller,
     client: &Client,
-    options: &Options,
     resource: &AlterConfigsResource,
     is_dry_run: bool,
 ) -> Result<(), Failure> {
@@ -112,9 +113,28 @@ async fn alter_one(
             "only a topic's configs can be changed this way",
         ));
     }
-    let topic = client.describe_topic(&resource.resource_name).await?;
-    let (mut configs, mut changes) = (settings::of(&topic), BTreeMap::new());
-    for change in &resource.configs {
+    let (name, grants) = (&resource.resource_name, &caller.credentials.authorization.grants);
+    if !grants.trimmable().contains_topic(TopicId::of(name).map_err(TopicError::Bad)?) {
+        return Err(TopicError::Refused(Refusal::Forbidden).into());
+    }
+    // A request may remove every config that a topic has, and set as many.
+    let bytes = |it: &AlterableConfig| it.name.len() + it.value.as_deref().map_or(0, str::len) + 4;
+    if resource.configs.iter().map(bytes).sum::<usize>() > 2 * MAX_CONFIGS_BYTES {
+        return Err(TopicError::Bad(BadTopic::ConfigsTooLarge).into());
+    }
+    loop {
+        let topic = client.describe_topic(name).await?;
+        let change = work_out(&topic, &resource.configs, &caller.broker.options)?;
+        caller.presence.check()?;
+        if is_dry_run || client.change_found_topic(&topic, change).await? {
+            return Ok(());
+        }
+    }
+}
+
+fn work_out(topic: &Topic, asked: &[AlterableConfig], options: &Options) -> Result<TopicChange, Failure> {
+    let (mut configs, mut changes) = (settings::of(topic), BTreeMap::new());
+    for change in asked {
         let name = change.name.to_string();
         let default = settings::defaults().find(|(it, _)| *it == name).map(|(_, value)| value);
         let value = changed(configs.get(&name).map(String::as_str).or(default), change)?;
@@ -127,14 +147,16 @@ async fn alter_one(
         changes.insert(name, value);
     }
     validate_configs(&configs).map_err(TopicError::Bad)?;
-    if is_dry_run {
-        return Ok(());
+    if !settings::OF_RETENTION.iter().any(|name| changes.contains_key(*name)) {
+        return Ok(TopicChange { retain: None, configs: changes });
     }
-    if changes.keys().any(|name| settings::affects_retention(name)) {
-        client.set_retention(topic.name(), settings::retention(&configs)).await?;
+    // A retention that was set natively shows as configs. They are stored, so that it outlasts a spell of compaction.
+    for name in settings::OF_RETENTION {
+        if configs.get(name) != topic.configs().get(name) {
+            changes.insert(name.into(), configs.get(name).cloned());
+        }
     }
-    client.alter_configs(topic.name(), changes).await?;
-    Ok(())
+    Ok(TopicChange { retain: Some(settings::retention(&configs)), configs: changes })
 }
 
 fn changed(old: Option<&str>, change: &AlterableConfig) -> Result<Option<String>, Failure> {
@@ -144,7 +166,8 @@ fn changed(old: Option<&str>, change: &AlterableConfig) -> Result<Option<String>
         (SET, Some(value)) => Ok(Some(value.into())),
         (operation @ (APPEND | SUBTRACT), Some(value)) => {
             let given = value.split(',').map(str::trim);
-            items.retain(|item| given.clone().all(|it| it != *item));
+            let distinct = BTreeSet::from_iter(given.clone());
+            items.retain(|item| !distinct.contains(item));
             if operation == APPEND {
                 items.extend(given);
             }

@@ -10,6 +10,8 @@ use crate::failure::Failure;
 
 const RETENTION: &str = "retention.ms";
 const POLICY: &str = "cleanup.policy";
+/// The configs that decide a topic's retention.
+pub const OF_RETENTION: [&str; 2] = [RETENTION, POLICY];
 
 /// These tune Kafka's files, or allow what never happens here. So any value holds, and it is only stored.
 const HARMLESS: &[&str] = &[
@@ -58,10 +60,6 @@ pub fn check(name: &str, value: &str, options: &Options) -> Result<(), Failure> 
         },
     };
     Err(Failure::new(ResponseError::InvalidConfig, format!("Sennit cannot honour {name}={value}: {reason}")))
-}
-
-pub fn affects_retention(name: &str) -> bool {
-    matches!(name, RETENTION | POLICY)
 }
 
 /// The retention that checked configs ask for. Compaction keeps each key's last record, and so does keeping them all.

@@ -20,6 +20,7 @@ use sennit_wire::{MAX_TOPIC_SHARDS, validate_configs};
 
 use super::settings;
 use crate::Options;
+use crate::broker::Caller;
 use crate::failure::Failure;
 use crate::metadata::CREATED_PARTITIONS;
 use crate::partition::{Partition, offset_base};
@@ -27,19 +28,15 @@ use crate::partition::{Partition, offset_base};
 /// In DeleteRecords, it stands for the partition's end.
 const HIGH_WATERMARK: i64 = -1;
 
-pub async fn create(
-    client: &Client,
-    options: &Options,
-    request: CreateTopicsRequest,
-) -> CreateTopicsResponse {
+pub async fn create(caller: &Caller, client: &Client, request: CreateTopicsRequest) -> CreateTopicsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
         let result = CreatableTopicResult::default().with_name(topic.name.clone());
-        results.push(match create_one(client, options, &topic, request.validate_only).await {
+        results.push(match create_one(caller, client, &topic, request.validate_only).await {
             Ok(shards) => result
                 .with_error_message(None)
                 .with_num_partitions(shards as i32)
-                .with_replication_factor(options.replicas as i16),
+                .with_replication_factor(caller.broker.options.replicas as i16),
             Err(failure) => result.with_error_code(failure.code()).with_error_message(failure.message()),
         });
     }
@@ -47,12 +44,12 @@ pub async fn create(
 }
 
 async fn create_one(
+    caller: &Caller,
     client: &Client,
-    options: &Options,
     asked: &CreatableTopic,
     is_dry_run: bool,
 ) -> Result<u32, Failure> {
-    let topic = define(asked, options)?;
+    let topic = define(asked, &caller.broker.options)?;
     let exists =
         Failure::new(ResponseError::TopicAlreadyExists, format!("the topic {} already exists", topic.name));
     match client.topic(&topic.name).await {
@@ -61,6 +58,7 @@ async fn create_one(
         Err(TopicError::Unknown(_)) => {}
         Err(error) => return Err(error.into()),
     }
+    caller.presence.check()?;
     match client.create_topic_from(topic).await {
         Ok(topic) => Ok(topic.shard_count()),
         Err(TopicError::Exists { .. } | TopicError::OtherRetention { .. }) => Err(exists),
@@ -99,13 +97,17 @@ fn define(asked: &CreatableTopic, options: &Options) -> Result<NewTopic, Failure
     Ok(NewTopic { retain, strict_keys: false, configs, ..NewTopic::new(&asked.name, shards) })
 }
 
-pub async fn delete_records(client: &Client, request: DeleteRecordsRequest) -> DeleteRecordsResponse {
+pub async fn delete_records(
+    caller: &Caller,
+    client: &Client,
+    request: DeleteRecordsRequest,
+) -> DeleteRecordsResponse {
     let mut topics = Vec::new();
     for topic in request.topics {
         let mut partitions = Vec::new();
         for asked in &topic.partitions {
             let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
-            partitions.push(match trim(client, &topic.name, asked).await {
+            partitions.push(match trim(caller, client, &topic.name, asked).await {
                 Ok(first) => result.with_low_watermark(first as i64),
                 Err(failure) => result.with_low_watermark(-1).with_error_code(failure.code()),
             });
@@ -116,7 +118,12 @@ pub async fn delete_records(client: &Client, request: DeleteRecordsRequest) -> D
 }
 
 /// Returns the first offset that is left.
-async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> Result<u64, Failure> {
+async fn trim(
+    caller: &Caller,
+    client: &Client,
+    topic: &str,
+    asked: &DeleteRecordsPartition,
+) -> Result<u64, Failure> {
     let Partition { topic, shard } = Partition::find(client, topic, asked.partition_index).await?;
     let (session, shards, base) = (client.session(), [shard], offset_base(&topic));
     let offsets = session.offsets(shards).await?;
@@ -125,6 +132,7 @@ async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> R
     if before <= offsets.first {
         return Ok(base + offsets.first);
     }
+    caller.presence.check()?;
     session.trim(shards, &session.bookmark_at(shards, before).await?).await.map_err(|error| {
         let kind = match error {
             TrimError::Forbidden => ResponseError::TopicAuthorizationFailed,
@@ -136,10 +144,10 @@ async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> R
     Ok(base + before)
 }
 
-pub async fn delete(client: &Client, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+pub async fn delete(caller: &Caller, client: &Client, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
     let mut results = Vec::new();
     for name in request.topic_names {
-        let failure = delete_one(client, &name).await.err();
+        let failure = delete_one(caller, client, &name).await.err();
         results.push(
             DeletableTopicResult::default()
                 .with_name(Some(name))
@@ -150,24 +158,26 @@ pub async fn delete(client: &Client, request: DeleteTopicsRequest) -> DeleteTopi
     DeleteTopicsResponse::default().with_responses(results)
 }
 
-async fn delete_one(client: &Client, name: &str) -> Result<(), Failure> {
+async fn delete_one(caller: &Caller, client: &Client, name: &str) -> Result<(), Failure> {
     if name == KAFKA_GROUPS_TOPIC {
         return Err(Failure::new(
             ResponseError::InvalidTopicException,
             "that topic holds every group's commits",
         ));
     }
-    client.delete_topic(name).await?;
-    Ok(())
+    let topic = client.describe_topic(name).await?;
+    caller.presence.check()?;
+    Ok(client.delete_found_topic(&topic).await?)
 }
 
 pub async fn create_partitions(
+    caller: &Caller,
     client: &Client,
     request: CreatePartitionsRequest,
 ) -> CreatePartitionsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
-        let failure = resize(client, &topic, request.validate_only).await.err();
+        let failure = resize(caller, client, &topic, request.validate_only).await.err();
         results.push(
             CreatePartitionsTopicResult::default()
                 .with_name(topic.name)
@@ -178,7 +188,12 @@ pub async fn create_partitions(
     CreatePartitionsResponse::default().with_results(results)
 }
 
-async fn resize(client: &Client, asked: &CreatePartitionsTopic, is_trial: bool) -> Result<(), Failure> {
+async fn resize(
+    caller: &Caller,
+    client: &Client,
+    asked: &CreatePartitionsTopic,
+    is_trial: bool,
+) -> Result<(), Failure> {
     let (topic, shards) = (client.describe_topic(&asked.name).await?, asked.count.max(0) as u32);
     topic.check_resize(shards).map_err(|error| Failure::new(ResponseError::InvalidPartitions, error))?;
     if shards == topic.shard_count() {
@@ -189,7 +204,8 @@ async fn resize(client: &Client, asked: &CreatePartitionsTopic, is_trial: bool) 
     } else if asked.assignments.as_ref().is_some_and(|it| !it.is_empty()) {
         return Err(Failure::new(ResponseError::InvalidReplicaAssignment, "Sennit places replicas itself"));
     } else if !is_trial {
-        client.resize_topic(topic.name(), shards).await?;
+        caller.presence.check()?;
+        client.resize_found_topic(&topic, shards).await?;
     }
     Ok(())
 }

@@ -81,8 +81,7 @@ impl Permissions<'_> {
             | Request::Report { .. }
             | Request::Verify { .. } => None,
             Request::CreateTopic { id, topic } => (!self.may_create(topic)).then(|| refused(id)),
-            Request::SetRetention { id, topic, .. }
-            | Request::SetConfigs { id, topic, .. }
+            Request::ChangeTopic { id, topic, .. }
             | Request::ResizeTopic { id, topic, .. }
             | Request::DeleteTopic { id, topic } => {
                 (!self.0.grants.trimmable().contains_topic(*topic)).then(|| refused(id))

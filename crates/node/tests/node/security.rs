@@ -371,7 +371,13 @@ async fn the_node_refuses_a_retention_that_would_drop_a_snapshot() {
     let topic =
         client.create_topic_with("_snapshot.state", SNAPSHOT_SHARDS, Retain::Forever).await.unwrap().id();
     let mut raw = Raw::client(&fixture, Some(&fixture.admin)).await.unwrap();
-    raw.send(&Request::SetRetention { id: 1, topic, revision: 2, retain: Retain::Default }).await;
+    raw.send(&Request::ChangeTopic {
+        id: 1,
+        topic,
+        digest: Some(2),
+        change: sennit_wire::TopicChange { retain: Some(Retain::Default), ..Default::default() },
+    })
+    .await;
     loop {
         match raw.receive().await.unwrap() {
             Response::Refused { refusal, .. } => return assert_eq!(refusal, Refusal::Malformed),

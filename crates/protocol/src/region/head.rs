@@ -17,8 +17,8 @@ use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ConnectionId, HeadMessage};
 use crate::region::deletions::{DeletionFence, TopicNotice};
 use crate::region::epoch::{
-    EpochAdvancer, OldLeases, claim_name, create_topic, delete_topic, loosen_keys, resize_topic,
-    send_catalogued, send_retentions, set_configs, set_retention,
+    EpochAdvancer, OldLeases, change_topic, claim_name, create_topic, delete_topic, loosen_keys,
+    resize_topic, send_catalogued, send_retentions,
 };
 use crate::region::settings::{mark_bucket, set_settings};
 use crate::state::ShardCount;
@@ -270,18 +270,15 @@ fn carry_out(
         Request::CreateTopic { id, topic } => {
             respond(id, create_topic(ctx, builder, id, principal, &topic, is_disk_full))
         }
-        Request::SetRetention { id, topic, revision, retain } => {
-            let answer = set_retention(ctx, builder, id, topic, revision, retain);
+        Request::ChangeTopic { id, topic, digest, change } => {
+            let answer = change_topic(ctx, builder, id, topic, digest, &change);
             let present = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
             match answer {
-                Ok(answer) if present == Some(retain) => {
+                Ok(answer) if digest.is_some() && present.is_some() && present == change.retain => {
                     RegionAction::ConfirmRetention(Some(topic), from, answer)
                 }
                 answer => respond(id, answer),
             }
-        }
-        Request::SetConfigs { id, topic, revision, configs } => {
-            respond(id, set_configs(ctx, builder, id, topic, revision, configs))
         }
         Request::DeleteTopic { id, topic } => {
             RegionAction::Respond(from, delete_topic(ctx, builder, id, topic))

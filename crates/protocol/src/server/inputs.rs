@@ -195,8 +195,7 @@ impl Server {
                 ctx.respond(from, Response::Retry { lane })
             }
             Request::CreateTopic { .. }
-            | Request::SetRetention { .. }
-            | Request::SetConfigs { .. }
+            | Request::ChangeTopic { .. }
             | Request::DeleteTopic { .. }
             | Request::ResizeTopic { .. }
             | Request::LoosenKeys { .. }
@@ -295,8 +294,7 @@ impl Server {
             }
             Request::CreateTopic { .. }
             | Request::ClaimName { .. }
-            | Request::SetRetention { .. }
-            | Request::SetConfigs { .. }
+            | Request::ChangeTopic { .. }
             | Request::DeleteTopic { .. }
             | Request::ResizeTopic { .. }
             | Request::LoosenKeys { .. }

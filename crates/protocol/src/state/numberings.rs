@@ -72,7 +72,7 @@ impl Numberings {
 
     /// Adds what this table knows to what the deduplication table does.
     pub fn complete(&self, name: WriterName, state: WriterState) -> WriterState {
-        let multiples_through = self.multiples.get(&name).map_or(0, |row| (*row).0);
+        let multiples_through = self.multiples.get(&name).map_or(0, |row| row.0);
         let state = WriterState { overruled_ms: self.overruled_ms, multiples_through, ..state };
         let Some(gaps) = self.names.get(&name) else { return WriterState { predates_owners: true, ..state } };
         WriterState {

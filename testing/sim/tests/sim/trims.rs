@@ -315,7 +315,7 @@ fn a_delayed_change_of_retention_cannot_undo_a_later_one() {
     let session = world.new_session(EAST);
     create(&mut world, session, Retain::Default);
     world.filter(|it| match it.request() {
-        Some(Request::SetRetention { revision: 1.., .. }) => Fate::Hold,
+        Some(Request::ChangeTopic { digest: Some(_), .. }) => Fate::Hold,
         _ => Fate::Deliver,
     });
     let slow = world.new_client(EAST);

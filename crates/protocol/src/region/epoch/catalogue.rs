@@ -16,9 +16,9 @@
 //! A deleted topic stays in the catalogue, and never comes back. The next of its name has another id (K3).
 
 use sennit_wire::{
-    Cluster, Configs, Epoch, GROUP_PREFIX, MAX_NAMED_BY_GROUP, MAX_TOPICS, MAX_TOPICS_PER_TOKEN,
+    Cluster, Epoch, GROUP_PREFIX, MAX_NAMED_BY_GROUP, MAX_TOPICS, MAX_TOPICS_PER_TOKEN,
     MAX_TOPICS_WITH_DELETED, NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE,
-    TopicDefinition, TopicId, TopicListing, TopicOptions, TopicRetention, validate_configs,
+    TopicChange, TopicDefinition, TopicId, TopicListing, TopicOptions, TopicRetention,
 };
 
 use super::raises::needs_fence;
@@ -101,42 +101,27 @@ pub(crate) fn delete_topic(
     Response::Retry { lane: builder.stream.lane }
 }
 
-/// Changes a topic's retention, if this is its next revision. A full disk does not stop it, since it may be the cure.
-/// The answer must wait for the draft's commit.
-pub(crate) fn set_retention(
+/// Changes a topic's retention and configs, if they have this digest. A full disk does not stop it, since it may be the
+/// cure. The answer must wait for the draft's commit.
+pub(crate) fn change_topic(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     id: u64,
     topic: TopicId,
-    revision: u64,
-    retain: Retain,
+    digest: Option<u64>,
+    change: &TopicChange,
 ) -> Result<Response, Refusal> {
     let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
-    retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
-    if let Some(known) = known.filter(|it| it.retention.revision() + 1 == revision) {
-        reached!("a head began to change a topic's retention");
-        tracing::info!(name = known.name, %retain, "changing a topic's retention");
-        let retention = known.retention.changed(ctx.setup.origin, retain);
-        log(ctx, builder, TopicDefinition { retention, ..known.clone() });
-    }
-    Ok(builder.answer_lookup(ctx, id, topic))
-}
-
-/// Replaces a topic's configs, if this is their next revision. The answer must wait for the draft's commit.
-pub(crate) fn set_configs(
-    ctx: &NodeContext,
-    builder: &mut RecordBuilder,
-    id: u64,
-    topic: TopicId,
-    revision: u64,
-    configs: Configs,
-) -> Result<Response, Refusal> {
-    validate_configs(&configs).map_err(|_| Refusal::Malformed)?;
-    let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
-    if let Some(mut definition) = known.filter(|it| it.options.configs_revision + 1 == revision).cloned() {
-        tracing::info!(name = definition.name, "changing a topic's configs");
-        (definition.options.configs_revision, definition.options.configs) = (revision, configs);
-        log(ctx, builder, definition);
+    if let Some(known) = known.filter(|it| digest == Some(it.settings_digest())) {
+        let changed = known.changed(ctx.setup.origin, change).map_err(|_| Refusal::Malformed)?;
+        if let Some(retain) = change.retain {
+            reached!("a head began to change a topic's retention");
+            tracing::info!(name = known.name, %retain, "changing a topic's retention");
+        }
+        if !change.configs.is_empty() {
+            tracing::info!(name = known.name, "changing a topic's configs");
+        }
+        log(ctx, builder, changed);
     }
     Ok(builder.answer_lookup(ctx, id, topic))
 }

@@ -27,7 +27,7 @@ use std::cmp::Ordering;
 use sennit_wire::{EpochVector, Lane};
 
 pub(crate) use self::advancer::EpochAdvancer;
-pub(crate) use self::catalogue::{create_topic, delete_topic, set_configs, set_retention};
+pub(crate) use self::catalogue::{change_topic, create_topic, delete_topic};
 pub(crate) use self::cut::RemoteAdmissions;
 pub(crate) use self::names::claim_name;
 pub(crate) use self::old_leases::OldLeases;

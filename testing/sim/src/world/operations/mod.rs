@@ -10,8 +10,8 @@ pub(crate) mod topics;
 use std::collections::BTreeMap;
 
 use sennit::machine::{
-    self, CreateTopic, FindDeps, FindTopics, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, PendingOp,
-    SetRetention, Topic, TrimShards,
+    self, ChangeTopic, CreateTopic, FindDeps, FindTopics, Follow, Mailbox, NamedWriter, OpenReader,
+    OpenWriter, PendingOp, Topic, TrimShards,
 };
 use sennit_checker::Event as Mark;
 use sennit_wire::{Context, Origin, Stamp, Time, TopicId};
@@ -50,7 +50,7 @@ pub(super) enum Operation {
     FindTopic(TopicId, Time, Box<PendingOp<FindTopics>>),
     Count(Stamp, Box<PendingOp<machine::CountEntries>>),
     FindDeps(Stamp, Box<PendingOp<FindDeps>>),
-    SetRetention(TopicId, Box<PendingOp<SetRetention>>),
+    SetRetention(TopicId, Box<PendingOp<ChangeTopic>>),
     Trim(SessionId, usize, Box<PendingOp<TrimShards>>),
 }
 

@@ -1,6 +1,6 @@
 //! Creating topics, looking them up, and setting their retention. Also trims.
 
-use sennit::machine::{CreateTopic, FindTopics, SetRetention, TrimShards};
+use sennit::machine::{ChangeTopic, CreateTopic, FindTopics, TrimShards};
 use sennit::{Retain, Topic, TopicError, TrimError};
 use sennit_checker::Event as Mark;
 use sennit_wire::{Bookmark, Refusal, ShardSet, Time, TopicId};
@@ -29,7 +29,7 @@ impl World {
     pub fn set_retention(&mut self, client: ClientId, name: &str, retain: Retain) {
         let id = TopicId::of(name).expect("the name is sound");
         self.checks.kept.record_retention_wanted(id, retain);
-        let running = self.clients[client.0].machine.begin(self.now, SetRetention::new(name, retain));
+        let running = self.clients[client.0].machine.begin(self.now, ChangeTopic::retention(name, retain));
         self.add_operation(client, Operation::SetRetention(id, Box::new(running)));
     }
 

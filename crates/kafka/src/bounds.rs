@@ -1,0 +1,163 @@
+//! What a request may cost in memory, beyond its frame.
+//!
+//! Two bytes of a request can name a thing that takes hundreds to decode and answer, and a topic's name may be copied for
+//! each of its partitions. So each request is measured as it is decoded, before any handler sees it.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::Hash;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use kafka_protocol::messages::*;
+use sennit_gateway::{Holder, Permit, Pool};
+
+/// For any name in a request. A merged topic's may be longer than a topic's own.
+const MAX_NAME_BYTES: usize = 4 << 10;
+/// About what it takes to decode and answer one topic, partition, group or member.
+const ITEM_BYTES: usize = 256;
+/// For one request, counted by those.
+const MAX_DECODED_BYTES: usize = 32 << 20;
+/// A request's frame is charged as it arrives, and that covers so many times its size, and a little more.
+const FREE_EXPANSION: usize = 2;
+const FREE_BYTES: usize = 4 << 10;
+
+/// The memory that one connection may draw on.
+pub struct Budget {
+    pool: Arc<Pool>,
+    holder: Holder,
+}
+
+impl Budget {
+    pub fn new(pool: &Arc<Pool>, holder: &Holder) -> Self {
+        Self { pool: pool.clone(), holder: holder.clone() }
+    }
+
+    /// The memory is in use already, so waiting for room would bound nothing.
+    pub fn charge(&self, frame_bytes: usize, bytes: usize) -> Result<Option<Permit>> {
+        match bytes.saturating_sub(FREE_BYTES + FREE_EXPANSION * frame_bytes) {
+            0 => Ok(None),
+            excess => self
+                .pool
+                .try_acquire(&self.holder, excess)
+                .map(Some)
+                .context("its token holds too much memory"),
+        }
+    }
+}
+
+pub trait Bounded {
+    /// Checks its names, and drops the repeats of anything that has a large answer. Returns about how many bytes it takes.
+    fn bound(&mut self) -> Result<usize> {
+        Ok(0)
+    }
+}
+
+/// The cost of some names, each with so many items under it.
+fn measure<'a>(named: impl IntoIterator<Item = (&'a str, usize)>) -> Result<usize> {
+    named.into_iter().try_fold(0, |bytes, (name, items)| {
+        ensure!(
+            name.len() <= MAX_NAME_BYTES,
+            "a name has {} bytes, and the limit is {MAX_NAME_BYTES}",
+            name.len()
+        );
+        let bytes = bytes + (ITEM_BYTES + name.len()) * items.max(1);
+        ensure!(bytes <= MAX_DECODED_BYTES, "a request names too many things");
+        Ok(bytes)
+    })
+}
+
+fn drop_repeats<T, K: Hash + Eq>(items: &mut Vec<T>, key: impl Fn(&T) -> K) {
+    let mut seen = HashSet::new();
+    items.retain(|item| seen.insert(key(item)));
+}
+
+/// `Request: list.name [items]` measures each name in a list, with the items under it.
+macro_rules! lists {
+    ($($request:ty: $list:ident . $name:ident $([$items:ident])?;)*) => {$(
+        impl Bounded for $request {
+            fn bound(&mut self) -> Result<usize> {
+                measure(self.$list.iter().map(|it| (it.$name.as_str(), [$(it.$items.len())?].iter().sum())))
+            }
+        }
+    )*};
+}
+
+lists! {
+    ProduceRequest: topic_data.name [partition_data];
+    FetchRequest: topics.topic [partitions];
+    ListOffsetsRequest: topics.name [partitions];
+    CreateTopicsRequest: topics.name [configs];
+    DeleteRecordsRequest: topics.name [partitions];
+    CreatePartitionsRequest: topics.name;
+    IncrementalAlterConfigsRequest: resources.resource_name [configs];
+    OffsetCommitRequest: topics.name [partitions];
+    JoinGroupRequest: protocols.name;
+    SyncGroupRequest: assignments.member_id;
+    LeaveGroupRequest: members.member_id;
+}
+
+impl Bounded for ApiVersionsRequest {}
+impl Bounded for FindCoordinatorRequest {}
+impl Bounded for HeartbeatRequest {}
+impl Bounded for InitProducerIdRequest {}
+impl Bounded for SaslAuthenticateRequest {}
+impl Bounded for SaslHandshakeRequest {}
+
+impl Bounded for RequestHeader {
+    fn bound(&mut self) -> Result<usize> {
+        self.unknown_tagged_fields.clear();
+        measure(self.client_id.iter().map(|name| (name.as_str(), 0)))
+    }
+}
+
+impl Bounded for MetadataRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.topics.iter().flatten().map(|it| (it.name.as_ref().map_or("", |name| name.as_str()), 0)))
+    }
+}
+
+impl Bounded for DeleteTopicsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.topic_names.iter().map(|name| (name.as_str(), 0)))
+    }
+}
+
+impl Bounded for DeleteGroupsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.groups_names.iter().map(|name| (name.as_str(), 0)))
+    }
+}
+
+impl Bounded for ListGroupsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.states_filter.iter().map(|name| (name.as_str(), 0)))
+    }
+}
+
+impl Bounded for DescribeGroupsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        drop_repeats(&mut self.groups, Clone::clone);
+        measure(self.groups.iter().map(|name| (name.as_str(), 0)))
+    }
+}
+
+impl Bounded for DescribeConfigsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        drop_repeats(&mut self.resources, |it| (it.resource_type, it.resource_name.clone()));
+        let keys = |keys: &Option<Vec<_>>| keys.as_ref().map_or(0, Vec::len);
+        measure(self.resources.iter().map(|it| (it.resource_name.as_str(), keys(&it.configuration_keys))))
+    }
+}
+
+impl Bounded for OffsetFetchRequest {
+    fn bound(&mut self) -> Result<usize> {
+        let bytes =
+            measure(self.topics.iter().flatten().map(|it| (it.name.as_str(), it.partition_indexes.len())))?;
+        let mut seen = HashMap::<_, HashSet<i32>>::new();
+        for topic in self.topics.iter_mut().flatten() {
+            let seen = seen.entry(topic.name.to_string()).or_default();
+            topic.partition_indexes.retain(|index| seen.insert(*index));
+        }
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,78 @@
+//! Whether a request's caller may have given it up.
+//!
+//! A client whose request times out repeats it elsewhere, and goes on. If the first copy is carried out later, it deletes
+//! a later topic, trims later records, or appends a stale value last. Kafka's requests carry no date. So a handler binds
+//! its request to a target, [checks](Presence::check) that the caller is still waiting, and then acts only on that target.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use kafka_protocol::ResponseError;
+use parking_lot::Mutex;
+use sennit_gateway::{CALLERS_PATIENCE, Stalls};
+
+use crate::failure::Failure;
+
+/// What one connection knows of its caller. Its requests begin one at a time.
+pub struct Presence {
+    stalls: Arc<Stalls>,
+    state: Mutex<PresenceState>,
+}
+
+struct PresenceState {
+    standing: Standing,
+    /// Of the request that is beginning.
+    received_at: Instant,
+    step_began_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Waiting,
+    /// It has hung up, or its requests may be old. Those behind an old one may be as old, so this lasts.
+    Doubtful,
+    /// A request has been refused for that.
+    TurnedAway,
+}
+
+impl Presence {
+    pub fn new(stalls: Arc<Stalls>) -> Self {
+        let now = Instant::now();
+        let state = PresenceState { standing: Standing::Waiting, received_at: now, step_began_at: now };
+        Self { stalls, state: Mutex::new(state) }
+    }
+
+    pub fn begin_request(&self, received_at: Instant) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        (state.received_at, state.step_began_at) = (received_at, now);
+        self.end_step(state, now);
+    }
+
+    pub fn record_hang_up(&self) {
+        let state = &mut *self.state.lock();
+        state.standing = state.standing.max(Standing::Doubtful);
+    }
+
+    /// Fails unless the caller is still waiting. The connection then takes no more requests.
+    pub fn check(&self) -> Result<(), Failure> {
+        let state = &mut *self.state.lock();
+        self.end_step(state, Instant::now());
+        if state.standing == Standing::Waiting {
+            return Ok(());
+        }
+        state.standing = Standing::TurnedAway;
+        Err(Failure::new(ResponseError::RequestTimedOut, "the request was held up, and was not carried out"))
+    }
+
+    pub fn is_turned_away(&self) -> bool {
+        self.state.lock().standing == Standing::TurnedAway
+    }
+
+    fn end_step(&self, state: &mut PresenceState, now: Instant) {
+        // A slow step is how a node that is cut off from its region, and perhaps from the caller too, stalls.
+        if self.stalls.may_have_held(state.received_at) || now - state.step_began_at >= CALLERS_PATIENCE {
+            state.standing = state.standing.max(Standing::Doubtful);
+        }
+        state.step_began_at = now;
+    }
+}
