@@ -61,11 +61,33 @@ def key_list(keys: Data | Iterable[Data]) -> list[Data]:
 
 
 def to_json(state: object) -> Data:
-    """JSON turns tuples into lists and numeric keys into strings, so a restored replica could differ from the rest."""
+    """Refuses a state that JSON would change, since a restored replica could then differ from the rest."""
     text = json.dumps(state, separators=(",", ":"))
-    if json.loads(text) != state:
-        raise TypeError("the state does not come back from JSON unchanged; use str keys and lists, or give encode and decode")
+    if not _is_plain(state) or json.loads(text) != state:
+        raise TypeError(
+            "the state does not come back from JSON unchanged; use plain dicts with str keys and plain lists, "
+            "each in one place only, or give encode and decode"
+        )
     return text
+
+
+def _is_plain(state: object) -> bool:
+    """A subclass such as `Counter` equals what JSON makes of it, and so does a list that is in two places. Neither acts like it."""
+    unvisited, seen = [state], set[int]()
+    while unvisited:
+        value = unvisited.pop()
+        if value is None or type(value) in (str, int, float, bool):
+            continue
+        if id(value) in seen:
+            return False
+        seen.add(id(value))
+        if type(value) is dict:
+            unvisited += [*value, *value.values()]
+        elif type(value) is list:
+            unvisited += value
+        else:
+            return False
+    return True
 
 
 @dataclass(eq=False, repr=False)

@@ -136,10 +136,10 @@ impl Append {
         }
         let conditions = &self.conditions()?;
         let client = target.connect().await?;
-        // Opening a writer fences another, which a mistyped shard should not do.
-        let shards = &self.shards.resolve(&client).await?[..];
         let session = client.session();
         let seen = Seen::follow(self.context, self.no_create, &session).await?;
+        // Opening a writer fences another, which a mistyped shard should not do.
+        let shards = &self.shards.resolve(&client).await?[..];
         let writer = match &self.writer {
             Some(name) => Some(client.writer(name).await.context("cannot open the writer")?),
             None => None,

@@ -24,7 +24,7 @@ pub struct EntryJson<'a> {
     pub key_base64: Option<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub headers: BTreeMap<&'a str, &'a str>,
-    /// Every header in order, if some repeat, are null or are not UTF-8, so that `headers` cannot show them all.
+    /// Every header in order, if some repeat, are null, are not UTF-8 or are not sorted by name, so that `headers` cannot show them all.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub raw_headers: Vec<HeaderJson<'a>>,
     /// See [`Entry::timestamp_ms`].
@@ -131,7 +131,9 @@ impl<'a> EntryJson<'a> {
                 (spell(name), value.map(spell).unwrap_or_default());
             HeaderJson { name, name_base64, value, value_base64 }
         };
-        let shows_all = headers.len() == entry.raw_headers().count();
+        let shows_all = entry
+            .raw_headers()
+            .eq(headers.iter().map(|(name, value)| (name.as_bytes(), Some(value.as_bytes()))));
         Self {
             origin: client.region_name(entry.origin()),
             stamp: entry.stamp.to_string(),

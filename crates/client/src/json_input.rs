@@ -1,6 +1,6 @@
 //! Entries to append, in the form that [`EntryJson`](crate::json::EntryJson) gives them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
@@ -71,7 +71,7 @@ impl TryFrom<Fields> for EntryInput {
             (Some(data), true) if !data.is_empty() => return Err("an entry with is_null has no data".into()),
             (data, _) => data.filter(|_| !is_null),
         };
-        let headers = headers.into_iter().flatten();
+        let mut headers = headers.into_iter().flatten();
         let raw = |header: HeaderFields| {
             let name = bytes("name", header.name, header.name_base64)?.ok_or("a raw header needs a name")?;
             Ok::<_, String>((name, bytes("value", header.value, header.value_base64)?))
@@ -83,7 +83,17 @@ impl TryFrom<Fields> for EntryInput {
             (data, None, _) => {
                 (data, headers.map(|(name, value)| (name.into(), Some(value.into()))).collect())
             }
-            (data, Some(all), _) => (data, all.into_iter().map(raw).collect::<Result<_, _>>()?),
+            (data, Some(all), _) => {
+                let all: Vec<_> = all.into_iter().map(raw).collect::<Result<_, _>>()?;
+                let listed =
+                    BTreeSet::from_iter(all.iter().map(|(name, value)| (&name[..], value.as_deref())));
+                if headers.any(|(name, value)| !listed.contains(&(name.as_bytes(), Some(value.as_bytes())))) {
+                    return Err(
+                        "raw_headers must list every header, and headers has one that it lacks".into()
+                    );
+                }
+                (data, all)
+            }
         };
         Ok(Self(Form::Rich(RichEntry { key, data, timestamp_ms, headers })))
     }

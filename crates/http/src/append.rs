@@ -60,10 +60,10 @@ pub async fn append(
         let conditions = parse_conditions(tags, guards, unless_changed)?;
         let key = key.map(parse_key).transpose()?;
         let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
+        let session = caller.session(context.as_deref()).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let (data, _permit) = read_body(&caller, body).await?;
         let data = WithMetadata(&data, &metadata);
-        let session = caller.session(context.as_deref()).await?;
         let stamp = match (key, &shards[..]) {
             (Some(key), _) => session.append_keyed_if(&key, shards, data, &conditions).await?,
             (None, [shard]) if conditions.is_empty() => session.append(*shard, data).await?,

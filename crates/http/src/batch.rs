@@ -56,13 +56,13 @@ pub async fn append(
         if headers.contains_key("sennit-header") {
             return Err(Problem::bad_request("in a batch, each entry has its own `headers`"));
         }
+        let session = caller.session(context.as_deref()).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let bytes = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES).min(MAX_BODY_BYTES);
         // The parsed entries are held first with the body, and then with their encoding.
         let overhead = (bytes / MIN_ENTRY_BYTES).min(MAX_ENTRIES as u64) * ENTRY_OVERHEAD_BYTES;
         let _permit = reserve(&caller, 2 * bytes + overhead).await?;
         let entries = parse(&read_up_to(body, MAX_BODY_BYTES as usize).await?.ok_or_else(too_large)?)?;
-        let session = caller.session(context.as_deref()).await?;
         let appended = session.append_batch(key.as_ref(), shards, &entries).await;
         let stamps = appended.map_err(|error| Problem::of_batch(error, key.is_some()))?;
         let stamps = stamps.into_iter().map(StampText).collect();
@@ -110,5 +110,30 @@ impl<'de> Visitor<'de> for Array<'_> {
             self.0.push(entry);
         }
         Err(A::Error::custom("too many entries"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(body: &str) -> String {
+        serde_json::to_string(&parse(body.as_bytes()).map(drop).unwrap_err()).unwrap()
+    }
+
+    /// BUG-3134.
+    #[test]
+    fn a_refusal_does_not_quote_a_whole_body() {
+        let refusal = refusal(&format!(r#"["{}"]"#, "é".repeat(1 << 20)));
+        assert!(refusal.len() < 5000 && refusal.contains("at line 1 column"));
+    }
+
+    /// BUG-3044.
+    #[test]
+    fn a_header_that_the_raw_ones_lack_is_not_dropped() {
+        let entry =
+            |raw| format!(r#"{{"data": "", "headers": {{"tenant": "acme"}}, "raw_headers": [{raw}]}}"#);
+        assert!(parse(entry(r#"{"name": "tenant", "value": "acme"}"#).as_bytes()).is_ok());
+        assert!(refusal(&entry(r#"{"name": "retried"}"#)).contains("must list every header"));
     }
 }

@@ -87,7 +87,8 @@ impl HttpCaller {
         self.state.readers.try_acquire(&self.holder, 1).ok_or_else(Problem::crowded)
     }
 
-    /// A session for this request alone, which has seen all that the context has.
+    /// A session for this request alone, which has seen all that the context has. Look names up only after this, since
+    /// their topics may be on their way with the context.
     pub async fn session(&self, context: Option<&str>) -> Result<Session, Problem> {
         let context = context.map(str::parse).transpose()?;
         let session = self.client().await?.session_at(self.pace.clone());

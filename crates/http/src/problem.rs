@@ -14,6 +14,9 @@ use sennit::{
 use sennit_wire::Malformed;
 use serde::Serialize;
 
+/// A parser's message may quote all of its input, and no permit counts an error that waits to be sent.
+const MAX_MESSAGE_BYTES: usize = 4 << 10;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Problem {
     #[serde(skip)]
@@ -44,15 +47,14 @@ enum ProblemOutcome {
 impl Problem {
     pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
         let retryable = matches!(status.as_u16(), 408 | 429 | 503 | 504 | 507);
-        Self {
-            status,
-            error,
-            message: message.to_string(),
-            outcome: None,
-            conflict: None,
-            stamps: None,
-            retryable,
+        let mut message = message.to_string();
+        if message.len() > MAX_MESSAGE_BYTES {
+            let half = MAX_MESSAGE_BYTES / 2;
+            let (head, tail) =
+                (message.floor_char_boundary(half), message.ceil_char_boundary(message.len() - half));
+            message = format!("{} … {}", &message[..head], &message[tail..]);
         }
+        Self { status, error, message, outcome: None, conflict: None, stamps: None, retryable }
     }
 
     pub fn bad_request(message: impl Display) -> Self {

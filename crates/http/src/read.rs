@@ -174,13 +174,13 @@ impl Reading {
             (None, Some(start), None) => start.parse()?,
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
+        let session = caller.session(parameters.context.as_deref()).await?;
         let mut shards =
             caller.shards(parameters.shards, parameters.topic, &caller.authorization().grants.read).await?;
         if let Some(key) = parameters.key {
             caller.client().await?.narrow_to_key(&mut shards, key.as_bytes()).await?;
         }
         let permit = caller.reader_permit()?;
-        let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
         Ok(Self { caller, session, reader, permit, until, event_memory: None })
     }

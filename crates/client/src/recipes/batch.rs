@@ -70,13 +70,13 @@ impl Session {
         entries: &[impl AsEntry],
     ) -> Result<Vec<Stamp>, BatchError> {
         let entries = self.address(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
-        let Some(first) = entries.first() else { return Ok(Vec::new()) };
         let claimed = match key {
             Some(key) => self.claim(key, digest(&entries)).await,
             None => Ok(Epoch(u64::MAX)),
         };
         let since =
             claimed.map_err(|cause| BatchError { index: 0, cause, stamps: vec![None; entries.len()] })?;
+        let Some(first) = entries.first() else { return Ok(Vec::new()) };
         let outcomes = match first.shards.len() {
             1 => self.append_by_each_count(key, since, &entries).await,
             _ => self.append_atomics(key, &entries).await,
