@@ -298,6 +298,26 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2761](bug-2761-many-new-tails-kept-dropping-out.md) | medium | fixed | Thousands of new cursors kept dropping out of their subscription |
 | [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | **open** | Readers of evicted entries starved each other on a slow bucket |
 | [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | **open** | A per-key group got effects before their causes |
+| [3001](bug-3001-a-resumed-reader-skipped-entries-before-a-raise.md) | critical | fixed | A resumed reader skipped the entries before a raise |
+| [3002](bug-3002-was-committed-affirmed-lost-appends-after-a-raise.md) | critical | fixed | `was_committed` affirmed lost appends after a raise |
+| [3004](bug-3004-a-python-snapshot-changed-a-states-types.md) | critical | fixed | A Python snapshot changed a state's types |
+| [3005](bug-3005-a-raise-stopped-a-writer-that-skips-numbers.md) | high | fixed | A raise stopped a named writer that passes over numbers |
+| [3041](bug-3041-append-stored-part-of-a-line.md) | critical | fixed | `append` stored part of a line, and dropped the rest of its input |
+| [3042](bug-3042-a-context-did-not-wait-for-its-topic.md) | critical | **open** | A request with a context did not wait for its topic |
+| [3044](bug-3044-json-dropped-and-reordered-headers.md) | critical | fixed | JSON dropped and reordered headers |
+| [3045](bug-3045-an-empty-batch-ignored-its-key.md) | critical | fixed | An empty batch ignored its key |
+| [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | fixed | A woken broker carried out abandoned requests |
+| [3054](bug-3054-racing-configs-emptied-a-compacted-topic.md) | critical | fixed | Racing changes of configs emptied a compacted topic |
+| [3099](bug-3099-a-repeated-retention-lost-to-a-shorter-one.md) | critical | fixed | A retention that was chosen again lost to a shorter one |
+| [3111](bug-3111-a-new-region-forgot-who-owned-a-name.md) | critical | fixed | A region that replaced another denied a writer's committed numbers |
+| [3112](bug-3112-a-new-region-served-a-deleted-topic.md) | critical | fixed | A new region took appends for a topic that was deleted long ago |
+| [3115](bug-3115-a-new-region-made-a-stored-topic-lax.md) | high | fixed | A new region made a stored topic lax |
+| [3131](bug-3131-one-kafka-request-exhausted-a-node.md) | high | fixed | One Kafka request exhausted a node's memory |
+| [3132](bug-3132-a-change-of-configs-hung-a-broker.md) | high | fixed | One change of configs hung a broker |
+| [3133](bug-3133-unread-kafka-answers-exhausted-a-node.md) | high | fixed | Unread Kafka answers exhausted a node's memory |
+| [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | **open** | Unread HTTP errors exhausted a node's memory |
+| [3135](bug-3135-a-revoked-token-changed-kafka-groups.md) | high | fixed | A revoked token still changed Kafka's groups |
+| [3301](bug-3301-a-woken-node-appended-for-dead-http-callers.md) | critical | fixed | A woken node appended for HTTP callers that had gone |
 
 <!-- end -->
 

@@ -64,6 +64,8 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
 | [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | Readers of evicted entries starved each other on a slow bucket |
 | [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | A per-key group got effects before their causes |
+| [3042](bug-3042-a-context-did-not-wait-for-its-topic.md) | critical | A request with a context did not wait for its topic |
+| [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | Unread HTTP errors exhausted a node's memory |
 
 <!-- end -->
 

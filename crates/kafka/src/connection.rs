@@ -278,8 +278,9 @@ async fn send_answers(
             ready = Some(next.await);
         }
         let Some((frame, _permit)) = ready.flatten() else { return Ok(()) };
+        let frame = frame?;
         in_flight.record_answer();
-        in_time(write_frame(&mut output, &frame?)).await?;
+        in_time(write_frame(&mut output, &frame)).await?;
     }
 }
 
