@@ -3,13 +3,15 @@
 //! Every lane of a region logs each admission. So once the copy of each of its streams ends in a record that has admitted
 //! one of our entries, the copies have all that the region wrote before that. It remains to admit them here.
 //!
+//! A retired region cannot answer, so the survivors answer for it: their records say how much of it they have admitted.
+//!
 //! A full disk takes no entry to send round, and nothing else shows that a region's word is recent. So a full region can
 //! only learn that the others are retired.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Epoch, Lane, MAX_ORIGINS, Origin, Report, Time};
+use sennit_wire::{CopyReport, Epoch, EpochVector, Lane, MAX_ORIGINS, Origin, ReplicaReport, Report, Time};
 
 use super::view::View;
 use super::{GatherReports, OpContext, Operation};
@@ -21,11 +23,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// In a split it gives up after this long. It may be just healed, or just started.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
 
-/// How long [`HearFromRegions::within_reach`] waits for a region that is in reach, whatever the client's timeout.
+/// How long [`HearFromRegions::within_reach`] waits for an answer from a region that is in reach, whatever the client's
+/// timeout. It then waits only for the [`Backlog`], and gives up once none of that has come for as long.
 const IN_REACH_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Ends once readers here can get all that each other region had written when it admitted a local epoch. Retired
-/// regions are not waited for. It fails with the name of one that was not heard from in time, or at once without an epoch.
+/// Ends once readers here can get all that each other region had written when it admitted a local epoch, and all that
+/// those had of retired regions. It fails with the name of one that was not heard from in time. Without an epoch, it only checks
+/// that they are all retired, and that no survivor is known to have more of them.
 pub struct HearFromRegions {
     /// It must have an entry, since an empty epoch may never be admitted.
     since: Option<Epoch>,
@@ -35,6 +39,10 @@ pub struct HearFromRegions {
     /// For each region that has answered, the newest epoch in which it had an entry by then.
     answers: BTreeMap<Origin, Epoch>,
     heard: Vec<Origin>,
+    /// It needs no word from these, unless they must answer for a retired region.
+    spared: Vec<Origin>,
+    retired: Vec<Origin>,
+    backlog: Backlog,
     reports: GatherReports,
     /// When the next reports are due, or when those that were asked for are too late.
     due_at: Time,
@@ -44,15 +52,52 @@ pub struct HearFromRegions {
     ends_at: Option<Time>,
 }
 
+/// What other regions have offered, and this one has yet to copy. An answer that is queued behind that is no silence.
+#[derive(Default)]
+struct Backlog {
+    /// The epochs that had been offered when [`IN_REACH_PATIENCE`] ran out.
+    end: Option<EpochVector>,
+    /// The newest entry's epoch in each copy.
+    copied: BTreeMap<(Lane, Origin), Epoch>,
+    has_shrunk: bool,
+}
+
+impl Backlog {
+    fn update(&mut self, reports: &[Report], is_out_of_patience: bool) {
+        let mut offered = EpochVector::default();
+        for replica in reports.iter().flat_map(|it| &it.replicas) {
+            for copy in &replica.copies {
+                offered[copy.origin] =
+                    offered[copy.origin].max(copy.offered.newest_entry).max(copy.tip.newest_entry);
+                let copied = self.copied.entry((replica.lane, copy.origin)).or_default();
+                let was_short = self.end.is_none_or(|end| *copied < end[copy.origin]);
+                self.has_shrunk |= was_short && copy.tip.newest_entry > *copied;
+                *copied = copy.tip.newest_entry.max(*copied);
+            }
+        }
+        if is_out_of_patience && !reports.is_empty() {
+            self.end.get_or_insert(offered);
+        }
+    }
+
+    fn is_admitted(&self, reports: &[Report], view: &View) -> bool {
+        self.end
+            .is_some_and(|end| end.iter().all(|(origin, epoch)| is_admitted(reports, view, origin, epoch)))
+    }
+}
+
 impl HearFromRegions {
     pub fn new(since: Option<Epoch>, until_ms: Option<u64>) -> Self {
-        let (answers, heard, reports) = Default::default();
+        let (answers, heard, spared, retired, backlog, reports) = Default::default();
         Self {
             since,
             until_ms,
             began_at: None,
             answers,
             heard,
+            spared,
+            retired,
+            backlog,
             reports,
             due_at: Time::default(),
             is_asking: false,
@@ -62,9 +107,9 @@ impl HearFromRegions {
         }
     }
 
-    /// Waits for no other regions than these.
+    /// Waits for no other regions than these, unless one of them is retired.
     pub fn only(mut self, regions: &[Origin]) -> Self {
-        self.heard.extend((0..MAX_ORIGINS as u8).map(Origin).filter(|origin| !regions.contains(origin)));
+        self.spared.extend((0..MAX_ORIGINS as u8).map(Origin).filter(|origin| !regions.contains(origin)));
         self
     }
 
@@ -78,30 +123,79 @@ impl HearFromRegions {
         Self { linger, ..self }
     }
 
+    fn is_awaited(&self, origin: Origin, view: &View) -> bool {
+        origin != view.origin && !self.heard.contains(&origin) && !self.spared.contains(&origin)
+    }
+
+    /// The living come first.
+    fn awaited(&self, view: &View) -> Vec<Origin> {
+        let mut awaited =
+            Vec::from_iter((0..view.origins).map(Origin).filter(|it| self.is_awaited(*it, view)));
+        awaited.sort_by_key(|origin| self.retired.contains(origin));
+        awaited
+    }
+
     fn first_unheard(&self, view: &View) -> Option<Origin> {
-        (0..view.origins).map(Origin).find(|origin| *origin != view.origin && !self.heard.contains(origin))
+        self.awaited(view).first().copied()
+    }
+
+    fn handle_reports(&mut self, reports: &[Report], view: &View) {
+        self.retired = (0..view.origins).map(Origin).filter(|origin| is_retired(reports, *origin)).collect();
+        if self.since.is_some() && self.retired.iter().any(|origin| self.is_awaited(*origin, view)) {
+            self.spared.clear();
+        }
+        for origin in self.awaited(view) {
+            let is_heard = match self.retired.contains(&origin) {
+                true => self.has_all_of_retired(origin, reports, view),
+                false => self.is_heard(origin, reports, view),
+            };
+            self.heard.extend(is_heard.then_some(origin));
+        }
+    }
+
+    fn has_all_of_retired(&self, origin: Origin, reports: &[Report], view: &View) -> bool {
+        let copies = reports.iter().flat_map(|it| &it.replicas).flat_map(|it| &it.copies);
+        let of_survivors = copies.filter(|it| !self.retired.contains(&it.origin));
+        let newest =
+            of_survivors.map(|it| it.tip.deps[origin].max(it.offered.deps[origin])).max().unwrap_or_default();
+        // Its last epochs may be empty, and then need never be admitted.
+        let last_entry_of = |lane| {
+            let copies = replicas(reports, lane).flat_map(|replica| &replica.copies);
+            let whole = copies.filter(|it| it.origin == origin && it.tip.closed >= newest);
+            whole.map(|it| it.tip.newest_entry).fold(newest, Epoch::min)
+        };
+        let needed = view.layout.all_lanes().map(last_entry_of).max().unwrap_or(newest);
+        self.awaited(view).iter().all(|it| self.retired.contains(it))
+            && is_admitted(reports, view, origin, needed)
     }
 
     fn is_heard(&mut self, origin: Origin, reports: &[Report], view: &View) -> bool {
-        if reports.iter().flat_map(|it| &it.regions).any(|region| region.origin == origin && region.retired) {
-            return true;
-        }
         let Some(since) = self.since else { return false };
-        let replicas =
-            |lane: Lane| reports.iter().flat_map(|it| &it.replicas).filter(move |it| it.lane == lane);
         let answer_of = |lane| {
-            let copies = replicas(lane).flat_map(|replica| &replica.copies).filter(|it| it.origin == origin);
-            copies.filter(|it| it.tip.deps[view.origin] >= since).map(|it| it.tip.newest_entry).min()
+            let copies = replicas(reports, lane).flat_map(|replica| &replica.copies);
+            let is_answer = |it: &&CopyReport| it.origin == origin && it.tip.deps[view.origin] >= since;
+            copies.filter(is_answer).map(|it| it.tip.newest_entry).min()
         };
         let newest =
             view.layout.all_lanes().try_fold(Epoch(0), |newest, lane| Some(answer_of(lane)?.max(newest)));
         if let Some(newest) = newest {
             self.answers.entry(origin).or_insert(newest);
         }
-        self.answers.get(&origin).is_some_and(|newest| {
-            view.layout.all_lanes().all(|lane| replicas(lane).any(|it| it.tip.deps[origin] >= *newest))
-        })
+        self.answers.get(&origin).is_some_and(|newest| is_admitted(reports, view, origin, *newest))
     }
+}
+
+fn replicas(reports: &[Report], lane: Lane) -> impl Iterator<Item = &ReplicaReport> {
+    reports.iter().flat_map(|it| &it.replicas).filter(move |it| it.lane == lane)
+}
+
+/// Whether every lane has admitted this epoch of an origin.
+fn is_admitted(reports: &[Report], view: &View, origin: Origin, epoch: Epoch) -> bool {
+    view.layout.all_lanes().all(|lane| replicas(reports, lane).any(|it| it.tip.deps[origin] >= epoch))
+}
+
+pub(crate) fn is_retired(reports: &[Report], origin: Origin) -> bool {
+    reports.iter().flat_map(|it| &it.regions).any(|region| region.origin == origin && region.retired)
 }
 
 /// Whether no node reaches any other region. If one is in reach, the rest may answer by way of it.
@@ -139,17 +233,22 @@ impl Operation for HearFromRegions {
             if self.until_ms.is_some_and(|until| reports.iter().all(|it| it.wall_ms > until)) {
                 return Some(self.timeout_error(ctx));
             }
-            for origin in (0..ctx.view.origins).map(Origin) {
-                if !self.heard.contains(&origin) && self.is_heard(origin, &reports, ctx.view) {
-                    self.heard.push(origin);
+            self.handle_reports(&reports, ctx.view);
+            if self.skips_split {
+                self.backlog.update(&reports, ctx.now - began_at >= IN_REACH_PATIENCE);
+                if self.backlog.is_admitted(&reports, ctx.view) {
+                    return Some(Ok(()));
                 }
             }
-            let is_hopeless = is_cut_off(&reports) || is_split(&reports, |it| !self.heard.contains(&it));
+            let is_hopeless = is_cut_off(&reports) || is_split(&reports, |it| self.is_awaited(it, ctx.view));
             let gives_up = is_hopeless && ctx.now - began_at >= CUT_OFF_PATIENCE;
             if gives_up && self.skips_split {
                 let reached = || reports.iter().flat_map(|it| &it.regions).filter(|it| it.reachable);
                 let is_missing = |origin: &Origin| reached().all(|it| it.origin != *origin);
-                self.heard.extend((0..ctx.view.origins).map(Origin).filter(is_missing));
+                // The survivors on this side still answer for a retired region.
+                let is_answered_for = |it: &Origin| self.retired.contains(it) && !is_cut_off(&reports);
+                let missing = (0..ctx.view.origins).map(Origin).filter(is_missing);
+                self.heard.extend(missing.filter(|it| !is_answered_for(it)));
             } else if gives_up || self.since.is_none() {
                 return Some(self.timeout_error(ctx));
             }
@@ -160,6 +259,10 @@ impl Operation for HearFromRegions {
 
     fn time_allowed(&self, timeout: Duration) -> Duration {
         if self.skips_split { IN_REACH_PATIENCE } else { timeout }
+    }
+
+    fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.backlog.has_shrunk)
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {

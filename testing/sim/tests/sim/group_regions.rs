@@ -1,5 +1,8 @@
 //! A consumer group works in one region at a time (promise 14, BUG-1604).
 
+mod catching_up;
+mod places;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,18 +23,22 @@ struct Shop {
 }
 
 async fn join(client: &Client) -> Member {
-    client
-        .session()
-        .join_group("pay", &client.topic("orders").await.unwrap(), Default::default())
-        .await
-        .unwrap()
+    join_from(client, Start::Beginning).await
+}
+
+async fn join_from(client: &Client, start: Start) -> Member {
+    let options = GroupOptions { start, ..Default::default() };
+    client.session().join_group("pay", &client.topic("orders").await.unwrap(), options).await.unwrap()
 }
 
 impl Shop {
     fn open(regions: u8, seed: u64) -> Self {
-        let mut world = World::new(Shape::plain(regions as _), seed);
+        Self::in_world(World::new(Shape::plain(regions as _), seed))
+    }
+
+    fn in_world(mut world: World) -> Self {
         world.await_health();
-        let clerks = (0..regions).map(|region| world.new_process(Origin(region))).collect();
+        let clerks = world.regions().into_iter().map(|region| world.new_process(region)).collect();
         let mut shop = Self { world, clerks, orders: Vec::new() };
         shop.run(EAST, async |client| client.create_topic("orders", 4).await.unwrap());
         shop.wait(1);
@@ -65,10 +72,14 @@ impl Shop {
     }
 
     fn hire(&mut self, region: Origin) -> Process {
+        self.hire_from(region, Start::Beginning)
+    }
+
+    fn hire_from(&mut self, region: Origin, start: Start) -> Process {
         let process = self.world.new_process(region);
         let client = process.client();
         self.world.spawn(&process, async move {
-            let mut member = join(&client).await;
+            let mut member = join_from(&client, start).await;
             while let Some(order) = member.next().await {
                 let outcome = match order {
                     Ok(order) => member.commit_with([PAYMENTS], order.stamp.to_string()).await,

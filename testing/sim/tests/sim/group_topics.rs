@@ -166,3 +166,29 @@ fn an_entry_on_several_topics_comes_once_and_every_member_names_the_same_topics(
         );
     });
 }
+
+/// BUG-3027. Each topic takes its turn to be the one that is trimmed, since either may have the lower shards.
+#[test]
+fn a_group_from_the_oldest_gets_each_atomic_entry_that_any_of_its_topics_has_kept() {
+    for trimmed in 0..2 {
+        let mut world = World::healthy(Shape::plain(1));
+        let process = world.new_process(EAST);
+        let client = process.client();
+        world.block_on(&process, async move {
+            let create = async |name| client.create_topic(name, 1).await.unwrap();
+            let (session, topics) = (client.session(), [create("ledger").await, create("notices").await]);
+            let mut sales = vec![session.append_atomic(&topics, "early").await.unwrap()];
+            let end = session.read([&topics[trimmed]], Start::End, Until::End).await.unwrap().bookmark();
+            session.trim([&topics[trimmed]], &end).await.unwrap();
+            sales.push(session.append_atomic(&topics, "late").await.unwrap());
+            // Each sale has a member of its own, which must go by the stored start.
+            for sale in sales.into_iter().map(Some).chain([None]) {
+                let options = GroupOptions { start: Start::Oldest, until: Until::End, ..Default::default() };
+                let mut member = session.join_group("audit", &topics, options).await.unwrap();
+                assert_eq!(member.next().await.map(|entry| entry.unwrap().stamp), sale);
+                member.commit().await.unwrap();
+                member.leave().await;
+            }
+        });
+    }
+}

@@ -4,7 +4,9 @@ use std::task::{Poll, Waker};
 
 use sennit_wire::{Bookmark, ShardSet, Stamp, Time};
 
-use super::log::{COMMIT_HEADER, MemberId, format_commit};
+use super::commit_header::Commit;
+use super::log::{COMMIT_HEADER, MemberId};
+use super::places::StartId;
 use super::{AppendState, Delivered, MemberCore, MemberState, PLAN_TAG, poll_append};
 use crate::machine::{ClientCore, Conditions, Destination, Destinations};
 use crate::metadata::choose_destinations;
@@ -22,6 +24,7 @@ pub(super) struct PendingCommit {
     payload: Vec<u8>,
     place: Bookmark,
     generation: u64,
+    start: StartId,
     append: AppendState,
 }
 
@@ -64,12 +67,13 @@ impl MemberCore {
 
     fn prepare_commit(&self, result: &CommitResult) -> PendingCommit {
         let reached = self.input.as_ref().and_then(|input| input.reader.bookmark());
-        let place = reached.unwrap_or_else(|| self.own_part_of(&self.places()));
+        let place = reached.unwrap_or_else(|| self.own_part_of(self.reached().places()));
         PendingCommit {
             shards: [&[self.log_shard.into()], &result.shards[..]].concat(),
             payload: self.encode_commit(place.clone(), result),
             place,
             generation: self.log.generation,
+            start: self.stored_row().start(),
             append: AppendState::Unsent,
         }
     }
@@ -78,8 +82,13 @@ impl MemberCore {
     /// stored already. The header does not count against the result's limits, since the application cannot shorten it.
     pub(super) fn encode_commit(&self, mut place: Bookmark, result: &CommitResult) -> Vec<u8> {
         place.ahead.0.retain(|part| !self.stored().covers(part));
-        let commit = format_commit(self.id, self.log_shard, self.log.generation, &place);
-        result.entry.clone().with_header(COMMIT_HEADER, &commit).encode()
+        let commit = Commit {
+            member: self.id,
+            generation: self.log.generation,
+            start: self.stored_row().start(),
+            place,
+        };
+        result.entry.clone().with_header(COMMIT_HEADER, &commit.format(self.log_shard)).encode()
     }
 
     /// The stamp of the commit that was begun, or None if there was nothing to store.
@@ -126,11 +135,10 @@ impl MemberCore {
                 AppendState::Sent(ref mut pending) => match poll_append(pending, waker) {
                     Poll::Pending => return self.commit = Some(commit),
                     Poll::Ready(Ok(stamp)) => {
-                        if commit.generation == self.log.generation {
-                            self.log
-                                .state
-                                .iter_mut()
-                                .for_each(|state| state.places.advance_to(&commit.place));
+                        if let Some(state) = &mut self.log.state
+                            && commit.generation == self.log.generation
+                        {
+                            state.apply_commit(self.here, commit.start, &commit.place);
                         }
                         self.needs_review |= self.surplus_since.take().is_some();
                         return (self.work, self.committed) = (Delivered::None, Some(Ok(Some(stamp))));

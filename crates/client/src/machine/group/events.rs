@@ -54,6 +54,7 @@ impl MemberCore {
             GroupEvent::Planned(author) => {
                 self.heard_at.entry(author).and_modify(|at| *at = now);
                 self.has_planned |= author == self.id;
+                self.is_start_unplanned = false;
                 self.leadership.owes_digest |= author == self.id && self.is_large();
                 self.options.requires_start &=
                     !self.has_planned || self.claim().is_some_and(Claim::is_creating);
@@ -67,12 +68,14 @@ impl MemberCore {
             GroupEvent::Reset => {
                 self.lose_work(client);
                 (self.skipped_to, self.known_claim, self.is_newcomer) = (None, None, true);
+                self.known_start = None;
                 self.handle_plan(client, now)?;
             }
             GroupEvent::Deleted => return Err(GroupError::Deleted),
             GroupEvent::Remote { region, is_commit } => {
                 // Its plan may have changed the topics.
                 self.checked_state()?;
+                self.follow_start(client);
                 if self.claim() != self.known_claim {
                     self.handle_plan(client, now)?;
                 }
@@ -97,6 +100,7 @@ impl MemberCore {
             self.note_news(now);
             self.end_round_trip(client);
         }
+        self.follow_start(client);
         let Some(state) = self.checked_state()? else { return Ok(()) };
         let members: Vec<_> = state.owners.keys().copied().collect();
         let shards = state.owners.get(&self.id).cloned().unwrap_or_default();
@@ -133,6 +137,17 @@ impl MemberCore {
         self.leadership.wants_places |= has_gained && !self.log.has_all_places();
         self.shards = shards;
         Ok(())
+    }
+
+    /// Goes back if another region turns out to have started the group earlier, since its work vouches for nothing before its
+    /// own start. A plan is then due, from which every region can tell the start that its next commits name.
+    pub(super) fn follow_start(&mut self, client: &mut ClientCore) {
+        let start = self.log.state.as_ref().map(|state| state.progress.row().start());
+        if self.known_start.is_some() && self.known_start != start {
+            self.lose_work(client);
+            (self.skipped_to, self.has_whole_classes, self.is_start_unplanned) = (None, false, true);
+        }
+        self.known_start = start;
     }
 
     pub(super) fn checked_state(&self) -> Result<Option<&GroupState>, GroupError> {

@@ -78,8 +78,8 @@ impl MemberCore {
             if self.leadership.wants_places {
                 return Poll::Pending;
             }
-            let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.places());
-            let own = self.own_part_of(&start);
+            let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.reached());
+            let own = self.own_part_of(start.places());
             let (began, bookmark) = (Some(own.lowest_place()), Start::Bookmark(own));
             let reader = LazyReader::new(&self.session, shards.collect(), bookmark, self.options.until);
             self.input = Some(Input { reader, start, admitted: None, began });

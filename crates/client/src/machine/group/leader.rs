@@ -221,6 +221,7 @@ impl MemberCore {
                 Poll::Ready(Err(error)) if error.is_retryable() => {}
                 Poll::Ready(Err(error)) => return Err(error),
             }
+            self.follow_start(client);
         }
         self.leadership.reload.take().inspect(|reload| reload.close(client));
         (self.leadership.wants_places, self.needs_review) = (!self.log.has_all_places(), true);

@@ -12,7 +12,7 @@
 //!
 //! A **reset** is a plan that begins a generation by itself, so its places replace all earlier ones.
 //!
-//! Places from all regions are merged, by taking the highest stamp of each origin. Owners count only in
+//! All regions' commits and plans are merged into the group's [`Progress`]. Owners count only in
 //! the region whose plan names them, and only while that [has the group](super::home).
 //! Plans and commits of an earlier generation, which another region can still send,
 //! count for nothing.
@@ -38,12 +38,14 @@ use sennit_wire::{
 };
 
 use super::PLAN_TAG;
+use super::commit_header::Commit;
 use super::home::Claim;
 use super::lazy_reader::LazyReader;
-use super::places::Places;
+use super::places::{Places, StartId};
+use super::progress::{Progress, StoredProgress};
 use super::subscription::{parse_topics, plain_names, possible_shards};
 use super::terms::Terms;
-use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
+use crate::machine::{ClientCore, Conditions, Entry, Framed, SessionState, Start, Until};
 use crate::{GroupError, ReadError, metadata};
 
 /// How many of the newest records are first searched for a plan. Each further search takes four times as many.
@@ -141,13 +143,19 @@ pub struct Assignment {
     /// Ascending names, with commas between.
     pub topics: String,
     pub owners: Vec<(MemberId, Ranges)>,
-    /// The place of every shard that the topics could have.
+    /// The place of every shard that the topics could have, in its region.
     pub places: Framed,
     /// `places` covers the group's log up to here, so a newcomer need read nothing earlier.
     pub as_of: Framed,
     /// None in a plan that was stored before release 0.5.
     pub terms: Trailing<Option<Terms>>,
-    pub notes: Trailing<Notes>,
+    pub appendix: Trailing<Appendix>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Appendix {
+    notes: Notes,
+    progress: Trailing<StoredProgress>,
 }
 
 /// What hellos and skips have said, and is still of use.
@@ -159,6 +167,10 @@ pub struct Notes {
 }
 
 impl Assignment {
+    fn notes(&self) -> &Notes {
+        &self.appendix.0.notes
+    }
+
     fn terms(&self, stamp: Stamp) -> Terms {
         self.terms.0.clone().unwrap_or_else(|| Terms::implied(stamp, self.places.0.clone()))
     }
@@ -183,9 +195,10 @@ impl Assignment {
         let mut owned: Ranges = self.owners.iter().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
         owned.sort_unstable();
         self.places.0.shards == shards
-            && self.owners.len().max(self.notes.0.hosts.len()) <= MAX_MEMBERS
-            && self.notes.0.hosts.values().all(Host::is_sound)
-            && self.notes.0.skips.len() <= MAX_SKIPS
+            && self.owners.len().max(self.notes().hosts.len()) <= MAX_MEMBERS
+            && self.notes().hosts.values().all(Host::is_sound)
+            && self.notes().skips.len() <= MAX_SKIPS
+            && self.appendix.0.progress.0.is_sound()
             && self.owners.iter().all(|(_, ranges)| is_ascending(ranges))
             && is_ascending(&owned)
             && difference(&owned, &shards).is_empty()
@@ -217,7 +230,7 @@ pub enum GroupEvent {
 pub struct GroupState {
     /// Ascending names, with commas between.
     pub topics: String,
-    pub places: Places,
+    pub progress: Progress,
     /// As of this region's last plan.
     pub owners: Owners,
     pub terms: Terms,
@@ -230,11 +243,10 @@ pub struct GroupState {
 
 impl GroupState {
     /// That of a group with no members.
-    pub fn new(topics: &str, places: &Bookmark, terms: Terms) -> Self {
-        let places = Places::new(parse_topics(topics).expect("the names are sound"), places);
+    pub fn new(topics: &str, progress: Progress, terms: Terms) -> Self {
         Self {
             topics: topics.into(),
-            places,
+            progress,
             owners: Owners::new(),
             terms,
             notes: Notes::default(),
@@ -243,8 +255,20 @@ impl GroupState {
         }
     }
 
-    fn of(plan: &Assignment, stamp: Stamp) -> Self {
-        Self { notes: plan.notes.0.clone(), ..Self::new(&plan.topics, &plan.places.0, plan.terms(stamp)) }
+    fn of(plan: &Assignment, here: Origin, stamp: Stamp) -> Self {
+        let (terms, topics) = (plan.terms(stamp), parse_topics(&plan.topics).expect("the names are sound"));
+        let author = (stamp.origin(), terms.claim.home);
+        let progress = Progress::load(here, topics, author, &plan.places.0, &plan.appendix.0.progress.0);
+        Self { notes: plan.notes().clone(), ..Self::new(&plan.topics, progress, terms) }
+    }
+
+    /// Where a member in this region goes on from.
+    pub fn places(&self) -> &Places {
+        self.progress.row().places()
+    }
+
+    pub fn apply_commit(&mut self, region: Origin, start: StartId, place: &Bookmark) {
+        self.progress.row_for_commits(region, self.terms.claim.home).advance(start, place);
     }
 
     /// The names of its topics, with their ids. A topic that has such a name now may be another.
@@ -252,16 +276,21 @@ impl GroupState {
         plain_names(&self.topics).zip(parse_topics(&self.topics).expect("the names are sound")).collect()
     }
 
-    /// The skipped entries that the places have yet to pass, with their home shards.
+    /// The skipped entries that this region has yet to pass, with their home shards.
     pub fn pending_skips(&self) -> BTreeMap<Stamp, Shard> {
         let mut skips = self.notes.skips.clone();
-        skips.retain(|stamp, home| self.places.is_before(*stamp, *home));
+        skips.retain(|stamp, home| self.places().is_before(*stamp, *home));
         skips
     }
 
+    /// Those that only another region has yet to pass are kept too, and are the first to make room.
     fn add_skips(&mut self, more: impl IntoIterator<Item = (Stamp, Shard)>) {
         self.notes.skips.extend(more);
-        self.notes.skips = self.pending_skips().into_iter().take(MAX_SKIPS).collect();
+        let mut skips = Vec::from_iter(std::mem::take(&mut self.notes.skips));
+        skips.retain(|(stamp, home)| self.progress.rows().any(|row| row.places().is_before(*stamp, *home)));
+        let (pending, passed): (Vec<_>, Vec<_>) =
+            skips.into_iter().partition(|(stamp, home)| self.places().is_before(*stamp, *home));
+        self.notes.skips = pending.into_iter().chain(passed.into_iter().rev()).take(MAX_SKIPS).collect();
     }
 }
 
@@ -359,7 +388,8 @@ impl GroupLog {
                     Ok(None),
                 ) => {
                     let start = start_at(&plan.as_of.0, &self.feed);
-                    (self.state, self.generation) = (Some(GroupState::of(plan, *stamp)), plan.generation);
+                    (self.state, self.generation) =
+                        (Some(GroupState::of(plan, client.view.origin, *stamp)), plan.generation);
                     self.replay(client, start);
                 }
                 (
@@ -439,7 +469,7 @@ impl GroupLog {
         });
         let as_of = match last_start {
             Some((GroupRecord::Assignment(plan), stamp)) => {
-                (self.state, self.generation) = (Some(GroupState::of(&plan, stamp)), plan.generation);
+                (self.state, self.generation) = (Some(GroupState::of(&plan, here, stamp)), plan.generation);
                 plan.as_of.0.lowest_place()
             }
             Some((GroupRecord::Deletion(_, as_of), _)) => as_of.0.lowest_place(),
@@ -495,12 +525,14 @@ impl GroupLog {
         !self.lacks_places
     }
 
-    /// `loaded` was opened after this last passed over any record. If it has another generation, this will come to that.
+    /// `loaded` was opened after this last passed over any record. If it has another generation, topics or home, this will
+    /// come to those.
     pub fn take_places_of(&mut self, loaded: &Self) {
         if let (Some(own), Some(other)) = (&mut self.state, &loaded.state)
             && self.generation == loaded.generation
+            && (&own.topics, own.terms.claim.home) == (&other.topics, other.terms.claim.home)
         {
-            own.places.advance_to(&other.places.bookmark());
+            own.progress.merge(own.terms.claim, other.progress.clone(), other.terms.claim);
             self.lacks_places = false;
         }
     }
@@ -537,10 +569,10 @@ impl GroupLog {
 
     fn apply(&mut self, here: Origin, entry: &Entry) -> GroupEvent {
         let (is_local, before) = (entry.origin() == here, self.generation);
-        let event = match (entry.header(COMMIT_HEADER).and_then(parse_commit), decode(entry)) {
-            (Some((member, generation, place)), _) if generation == self.generation => {
+        let event = match (entry.header(COMMIT_HEADER).and_then(Commit::parse), decode(entry)) {
+            (Some(Commit { member, generation, start, place }), _) if generation == self.generation => {
                 if let Some(state) = &mut self.state {
-                    state.places.advance_to(&place);
+                    state.apply_commit(entry.origin(), start, &place);
                     state.terms.note_work(entry.origin(), &place, time_ms(entry));
                 }
                 GroupEvent::Heartbeat(member)
@@ -586,22 +618,28 @@ impl GroupLog {
 
     fn apply_plan(&mut self, plan: &Assignment, here: Origin, entry: &Entry) -> GroupEvent {
         self.state.take_if(|state| plan.topics < state.topics);
-        let state = self.state.get_or_insert_with(|| GroupState::of(plan, entry.stamp));
+        let planned = GroupState::of(plan, here, entry.stamp);
+        let state = self.state.get_or_insert_with(|| planned.clone());
         if state.topics != plan.topics {
             return GroupEvent::Other;
         }
         self.lacks_places &= !self.passed_to.as_ref().is_some_and(|place| plan.as_of.0.covers(place));
-        let terms = plan.terms(entry.stamp);
+        let (GroupState { terms, progress, notes, .. }, former) = (planned, state.terms.claim);
         let is_current = !state.terms.claim.beats(terms.claim);
         // A proposal's places are only where it would start. If it loses, they must pass over nothing.
         if state.terms.claim.is_creating() && terms.claim.beats(state.terms.claim) {
-            state.places = GroupState::of(plan, entry.stamp).places;
+            state.progress = progress.clone();
         }
-        state.terms.merge(|| state.places.bookmark(), &terms, &plan.places.0, time_ms(entry));
+        state.terms.merge(
+            || state.progress.row().places().bookmark(),
+            &terms,
+            &plan.places.0,
+            time_ms(entry),
+        );
         if is_current || !terms.claim.is_creating() {
-            state.places.advance_to(&plan.places.0);
+            state.progress.merge(former, progress, terms.claim);
         }
-        state.add_skips(plan.notes.0.skips.clone());
+        state.add_skips(notes.skips);
         if is_current {
             state.is_attended = !plan.owners.is_empty() || terms.claim.is_requested();
         }
@@ -609,7 +647,7 @@ impl GroupLog {
             state.owners.clear();
         } else if entry.origin() == here {
             state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
-            state.notes.hosts.clone_from(&plan.notes.0.hosts);
+            state.notes.hosts = notes.hosts;
         }
         GroupEvent::Planned(plan.author)
     }
@@ -621,27 +659,29 @@ impl GroupLog {
     }
 
     /// A plan that gives a group in this state a claim and owners, as of all that has been read.
-    pub fn plan(&self, author: MemberId, state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
-        let mut notes = Notes { skips: state.pending_skips(), hosts: state.notes.hosts };
+    pub fn plan(&self, author: MemberId, mut state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
+        state.add_skips([]);
+        let (mut terms, mut notes) = (state.terms, state.notes);
         notes.hosts.retain(|id, _| owners.contains_key(id));
-        let (mut terms, places) = (state.terms, Framed(state.places.bookmark()));
-        terms.set_claim(claim, &places.0);
+        let (places, progress) = state.progress.store(claim.home);
+        terms.set_claim(claim, &places);
         Assignment {
             author,
             generation: self.generation,
             topics: state.topics,
             owners: owners.iter().map(|(id, shards)| (*id, sennit_wire::shard_ranges(shards))).collect(),
-            places,
+            places: Framed(places),
             as_of: Framed(self.bookmark()),
             terms: Trailing(Some(terms)),
-            notes: Trailing(notes),
+            appendix: Trailing(Appendix { notes, progress: Trailing(progress) }),
         }
     }
 
     /// The plan that moves a group in this state to `start`. It keeps the owners, and drops the skips.
     pub fn reset(&self, old: &GroupState, start: &Bookmark) -> Assignment {
-        let mut new = GroupState::new(&old.topics, start, old.terms.clone());
-        new.terms.restart_at(new.places.bookmark());
+        let progress = old.progress.restarted(parse_topics(&old.topics).expect("the names are sound"), start);
+        let mut new = GroupState::new(&old.topics, progress, old.terms.clone());
+        new.terms.restart_at(new.places().bookmark());
         new.notes.hosts.clone_from(&old.notes.hosts);
         let plan = self.plan(MemberId(0), new, old.terms.claim, &old.owners);
         Assignment { generation: self.generation + 1, ..plan }
@@ -700,18 +740,6 @@ fn decode(entry: &Entry) -> Option<GroupRecord> {
     }
 }
 
-pub fn format_commit(member: MemberId, log: Shard, generation: u64, place: &Bookmark) -> String {
-    format!("{member}@{:x} {generation} {place}", log.0)
-}
-
-fn parse_commit(text: &str) -> Option<(MemberId, u64, Bookmark)> {
-    let (member, rest) = text.split_once(' ')?;
-    let member = member.split_once('@').map_or(member, |(member, _)| member);
-    let (generation, place) = rest.split_once(' ')?;
-    let place = Bookmark::parse_up_to(place, MAX_STORED_PLACES)?;
-    Some((MemberId(u64::from_str_radix(member, 16).ok()?), generation.parse().ok()?, place))
-}
-
 fn time_ms(entry: &Entry) -> u64 {
     entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
@@ -740,7 +768,7 @@ mod tests {
             places: Framed(place.clone()),
             as_of: Framed(place),
             terms: Trailing(None),
-            notes: Trailing::default(),
+            appendix: Trailing::default(),
         };
         let plan = GroupRecord::Assignment(Box::new(plan));
         assert_eq!(GroupRecord::from_bytes(plan.to_bytes()), Ok(plan.clone()));

@@ -6,11 +6,22 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use sennit_wire::{Bookmark, BookmarkPart, ClusterId, MAX_TOPIC_SHARDS, PerOrigin, Shard, Stamp, TopicId};
+use ring::digest;
+use sennit_wire::{
+    Bookmark, BookmarkPart, ClusterId, MAX_TOPIC_SHARDS, PerOrigin, Shard, Stamp, TopicId, Wire,
+};
 
 use crate::machine::Entry;
 
 const TOPIC_ROWS: usize = MAX_TOPIC_SHARDS as usize;
+
+/// A hash of the places at which a group started, by which a commit names them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StartId(pub u32);
+
+impl StartId {
+    pub const BEGINNING: Self = Self(0);
+}
 
 #[derive(Clone, Debug)]
 pub struct Places {
@@ -22,12 +33,62 @@ pub struct Places {
 }
 
 impl Places {
-    pub fn new(mut topics: Vec<TopicId>, start: &Bookmark) -> Self {
+    pub fn beginning(cluster: ClusterId, mut topics: Vec<TopicId>) -> Self {
         topics.sort_unstable();
-        let beginning = std::iter::repeat_n(Arc::default(), topics.len() * TOPIC_ROWS);
-        let mut places = Self { cluster: start.cluster, topics, table: beginning.collect() };
+        let table = std::iter::repeat_n(Arc::default(), topics.len() * TOPIC_ROWS).collect();
+        Self { cluster, topics, table }
+    }
+
+    pub fn new(topics: Vec<TopicId>, start: &Bookmark) -> Self {
+        let mut places = Self::beginning(start.cluster, topics);
         places.advance_to(start);
         places
+    }
+
+    /// Commits store it, so it must never change. It hashes each place that differs from the one before, with its index.
+    pub fn id(&self) -> StartId {
+        let (mut changes, mut index, mut last) = (Vec::new(), 0, PerOrigin::default());
+        for run in self.table.chunk_by(Arc::ptr_eq) {
+            if run[0].place() != last {
+                last = run[0].place();
+                changes.push((index, last));
+            }
+            index += run.len() as u64;
+        }
+        if changes.is_empty() {
+            return StartId::BEGINNING;
+        }
+        let hash = digest::digest(&digest::SHA256, &changes.to_bytes());
+        StartId(u32::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer")).max(1))
+    }
+
+    /// For each shard and origin, the earlier of two places.
+    pub fn lowest(&self, other: &Self) -> Self {
+        let mut lowest = self.bookmark();
+        lowest.rewind_to(&other.bookmark());
+        Self::new(self.topics.clone(), &lowest)
+    }
+
+    /// Moves on to `end`, for each shard and origin on which it has come to `start`. All three have the same topics.
+    pub fn pass_over(&mut self, start: &Self, end: &Self) {
+        let mut first = 0;
+        while first < self.table.len() {
+            let tables = [&self.table, &start.table, &end.table];
+            let is_alike = |index: &usize| tables.iter().all(|it| Arc::ptr_eq(&it[first], &it[*index]));
+            let next = first + (first..self.table.len()).take_while(is_alike).count();
+            let (mut place, mut to) = (self.table[first].on(Vec::new()), end.table[first].on(Vec::new()));
+            let reached = place.place();
+            for (origin, from) in start.table[first].place().iter() {
+                if reached[origin] < from {
+                    (to.delivered[origin], to.began[origin], to.anchors[origin]) = Default::default();
+                }
+            }
+            if !reached.covers(&to.place()) {
+                place.advance_to(&to);
+                self.table[first..next].fill(Arc::new(place));
+            }
+            first = next;
+        }
     }
 
     /// Moves each shard on past all that the bookmark has had of it. Other topics' shards are ignored.
@@ -63,11 +124,12 @@ impl Places {
         Bookmark::from_parts(self.cluster, parts).expect("a group has a topic")
     }
 
-    /// The entry's **home shard**, if the group has yet to have the entry. That is the lowest of its shards in the
-    /// topics. Only its owner delivers the entry, so an atomic entry comes to the group once (G4).
-    pub fn unread_home(&self, entry: &Entry) -> Option<Shard> {
-        let home = *entry.shards().iter().find(|shard| self.on(**shard).is_some())?;
-        self.is_before(entry.stamp, home).then_some(home)
+    /// The entry's **home shard**, in a group that started here. That is the lowest of its shards in the topics, but for those
+    /// on which the group began beyond it, as it does where that shard's copy was trimmed. Only its owner delivers the entry,
+    /// so an atomic entry comes to the group once (G4).
+    pub fn home_of(&self, entry: &Entry) -> Option<Shard> {
+        let began_before = |start: &BookmarkPart| start.began[entry.origin()] < entry.stamp;
+        entry.shards().iter().copied().find(|shard| self.on(*shard).is_some_and(began_before))
     }
 
     /// Whether the shard is one of the topics', and its place has yet to pass the stamp.

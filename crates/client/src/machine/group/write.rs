@@ -9,7 +9,7 @@ use super::commit::CommitResult;
 use super::home::Claim;
 use super::lazy_reader::LazyReader;
 use super::log::{Assignment, GroupRecord, GroupState, Host, MAX_MEMBERS, MemberId, Owners, Wish};
-use super::places::Places;
+use super::progress::Progress;
 use super::takeover::RoundTrip;
 use super::terms::{GroupOrder, Terms};
 use super::{
@@ -163,10 +163,12 @@ impl MemberCore {
             None if is_leaving => return Ok(None),
             None => {
                 let Poll::Ready(start) = self.poll_start(client, now, waker)? else { return Ok(None) };
-                let start = Places::new(self.topics.topics().map(Topic::id).collect(), &start).bookmark();
+                let progress =
+                    Progress::new(self.here, self.topics.topics().map(Topic::id).collect(), &start);
+                let start = progress.row().places().bookmark();
                 let claim = if client.view.origins > 1 { Claim::proposed } else { Claim::first }(self.here);
-                let terms = Terms::new(self.options.order.unwrap_or_default(), claim, start.clone());
-                GroupState::new(self.topics.names(), &start, terms)
+                let terms = Terms::new(self.options.order.unwrap_or_default(), claim, start);
+                GroupState::new(self.topics.names(), progress, terms)
             }
         };
         self.needs_review = false;
@@ -190,7 +192,7 @@ impl MemberCore {
         let stride = if state.terms.order == GroupOrder::Causal {
             1
         } else {
-            self.topics.stride(&state.places, client.view.origins)
+            self.topics.stride(state.places(), client.view.origins)
         };
         let share = |givers: &[MemberId]| assign_classes(&owners, &live, &shards, stride, givers);
         let (given, kept) = (share(&[self.id]), share(&[]));
@@ -205,8 +207,9 @@ impl MemberCore {
             [only] if *only == self.id => given,
             givers => share(givers),
         };
-        let is_due = (now - self.planned_at >= PLAN_INTERVAL || self.is_log_long())
-            && owners.keys().next() == Some(&self.id);
+        let is_due =
+            (now - self.planned_at >= PLAN_INTERVAL || self.is_log_long() || self.is_start_unplanned)
+                && owners.keys().next() == Some(&self.id);
         let is_wanted = if is_leaving { owners.contains_key(&self.id) } else { next != owners || is_due };
         let wish =
             if is_leaving { Some(Wish::Leave) } else { (has_surplus && !is_held_up).then_some(Wish::Give) };
@@ -220,7 +223,9 @@ impl MemberCore {
             return Ok(None);
         }
         state.notes.hosts.extend(self.host().map(|host| (self.id, host)));
-        self.skipped_to.iter().for_each(|place| state.places.advance_to(place));
+        if let Some(place) = &self.skipped_to {
+            state.apply_commit(self.here, self.stored_row().start(), place);
+        }
         Ok(Some(self.log.plan(self.id, state, claim, &next)))
     }
 

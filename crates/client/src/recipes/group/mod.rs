@@ -13,11 +13,11 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sennit_wire::{Bookmark, GROUP_PREFIX, MIN_GROUP_AGE, Shard, ShardSet, Stamp, Time, TopicId};
+use sennit_wire::{Bookmark, GROUP_PREFIX, MIN_GROUP_AGE, Origin, Shard, ShardSet, Stamp, Time, TopicId};
 
 pub use self::status::{GroupPlace, GroupStatus, MemberStatus, RepeatedWork, ShardLag, StampRange};
 pub use self::steer::GroupMove;
-use crate::machine::{self, GroupLog, GroupState, Subscription, Tolerance};
+use crate::machine::{self, GroupLog, GroupState, Home, Subscription, Tolerance};
 use crate::{
     AsEntry, AsTopics, Client, Entry, GroupError, GroupOptions, MemberId, NewTopic, ReadError, Retain,
     Session, SnapshotError, Standby, Topic, TopicError,
@@ -310,7 +310,9 @@ impl Client {
         // Even an expired group can go on from a plan that is left.
         let (state, mut place) =
             (self.load_group(name, Tolerance::Expiry).await?.into_state(name)?, bookmark.clone());
-        place.rewind_to(&state.places.bookmark());
+        for region in self.regions_with_places(&state).await {
+            place.rewind_to(&state.progress.row_of(region).places().bookmark());
+        }
         if place.covers(bookmark) {
             return Ok(None);
         }
@@ -318,6 +320,20 @@ impl Client {
         let follow = machine::Follow::bookmark(self.session().state(), &place);
         self.shared().run(follow).await.map_err(ReadError::Bookmark)?;
         Ok(Some(place))
+    }
+
+    /// The regions whose places may differ, and may yet be gone on from.
+    async fn regions_with_places(&self, state: &GroupState) -> Vec<Origin> {
+        if state.terms.claim.home != Home::EveryRegion {
+            return vec![self.origin()];
+        }
+        let answers = self.shared().run(machine::GatherReports::default()).await;
+        let reports = Vec::from_iter(answers.into_iter().filter_map(|(_, report)| report));
+        self.origins().filter(|region| !machine::is_retired(&reports, *region)).collect()
+    }
+
+    fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        (0..self.shared().state.lock().machine.origins()).map(Origin)
     }
 
     async fn load_group(&self, name: &str, tolerance: Tolerance) -> Result<Loaded, GroupError> {

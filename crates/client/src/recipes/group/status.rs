@@ -122,13 +122,14 @@ pub struct GroupPlace {
 
 impl GroupPlace {
     pub fn bookmark(&self) -> Bookmark {
-        self.state.places.bookmark()
+        self.state.places().bookmark()
     }
 
     /// Whether the group has yet to be given the entry. A reader of the bookmark also gets skipped entries, and
     /// atomic ones that were committed on another shard.
     pub fn is_pending(&self, entry: &Entry) -> bool {
-        self.state.places.unread_home(entry).is_some() && !self.state.notes.skips.contains_key(&entry.stamp)
+        self.state.progress.row().unread_home(entry).is_some()
+            && !self.state.notes.skips.contains_key(&entry.stamp)
     }
 }
 
@@ -169,7 +170,7 @@ impl Client {
         let owners: BTreeMap<_, _> =
             state.owners.iter().flat_map(|(id, own)| own.iter().map(move |shard| (*shard, *id))).collect();
         let spell_place = |shard| {
-            let place = state.places.on(shard).expect("it is the group's").place();
+            let place = state.places().on(shard).expect("it is the group's").place();
             place.iter().map(|(_, stamp)| stamp.to_string()).collect()
         };
         let shards = topics.iter().flat_map(|topic| {
@@ -222,7 +223,7 @@ impl Client {
             lag_seconds: 0.0,
             shards,
             skipped: state.pending_skips().keys().map(Stamp::to_string).collect(),
-            bookmark: state.places.bookmark().to_string(),
+            bookmark: state.places().bookmark().to_string(),
         };
         self.count_lag(&topics, &totals, &rows, &state, &mut status).await?;
         status.shards.iter_mut().for_each(|shard| shard.next.sort_by_key(|it| it.parse::<Stamp>().ok()));
@@ -264,7 +265,7 @@ impl Client {
         state: &GroupState,
         status: &mut GroupStatus,
     ) -> Result<(), ReadError> {
-        let (session, place) = (self.session(), state.places.bookmark());
+        let (session, place) = (self.session(), state.places().bookmark());
         self.shared().run(Follow::bookmark(session.state(), &place)).await.map_err(ReadError::Bookmark)?;
         if let Some(backlogs) = session.survey_after(&place, topics, totals).await? {
             for (backlog, next) in backlogs {
@@ -282,7 +283,8 @@ impl Client {
         while entries < MAX_SAMPLED_ENTRIES && bytes < MAX_SAMPLED_BYTES {
             let Some(entry) = reader.next().await.transpose()? else { return Ok(()) };
             (entries, bytes) = (entries + 1, bytes + entry.bytes());
-            for shard in entry.shards().iter().filter(|shard| state.places.is_before(entry.stamp, **shard)) {
+            for shard in entry.shards().iter().filter(|shard| state.places().is_before(entry.stamp, **shard))
+            {
                 status.add_lag(rows.get(shard), 1);
                 let is_first = begun.insert((*shard, entry.origin()));
                 if is_first {

@@ -80,7 +80,8 @@ impl Client {
                 _ => return Err(GroupError::NoSuchEntry(stamp)),
             }
         };
-        let Some(home) = state.places.unread_home(&entry) else { return Ok(false) };
+        let mut rows = self.origins().map(|region| state.progress.row_of(region));
+        let Some(home) = rows.find_map(|row| row.unread_home(&entry)) else { return Ok(false) };
         if state.pending_skips().len() >= MAX_PENDING_SKIPS {
             return Err(GroupError::TooManySkips);
         }

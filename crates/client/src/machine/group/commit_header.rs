@@ -1,0 +1,36 @@
+//! The value of a commit's header: `MEMBER@LOG GENERATION/START PLACE`. A start at the beginning is left out, with its slash.
+
+use sennit_wire::{Bookmark, Shard};
+
+use super::log::MemberId;
+use super::places::StartId;
+use crate::machine::MAX_STORED_PLACES;
+
+/// Says that on the shards of `place`, the group has had every entry from `start` to there.
+pub struct Commit {
+    pub member: MemberId,
+    pub generation: u64,
+    pub start: StartId,
+    pub place: Bookmark,
+}
+
+impl Commit {
+    pub fn format(&self, log: Shard) -> String {
+        let Self { member, generation, start, place } = self;
+        let start = if *start == StartId::BEGINNING { String::new() } else { format!("/{:x}", start.0) };
+        format!("{member}@{:x} {generation}{start} {place}", log.0)
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (member, rest) = text.split_once(' ')?;
+        let member = member.split_once('@').map_or(member, |(member, _)| member);
+        let (generation, place) = rest.split_once(' ')?;
+        let (generation, start) = generation.split_once('/').unwrap_or((generation, "0"));
+        Some(Self {
+            member: MemberId(u64::from_str_radix(member, 16).ok()?),
+            generation: generation.parse().ok()?,
+            start: StartId(u32::from_str_radix(start, 16).ok()?),
+            place: Bookmark::parse_up_to(place, MAX_STORED_PLACES)?,
+        })
+    }
+}

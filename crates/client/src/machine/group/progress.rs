@@ -1,0 +1,263 @@
+//! Which entries a group has had. One place for each shard cannot always say that:
+//!
+//! - Regions that create or reset a group in a split may start it at different places. A place then vouches only for the
+//!   entries since its own start. So work is kept as [`Stretch`]es, each with its start, and a commit names the one that it
+//!   extends. The group goes on from the lowest start, and passes over the other stretches as it comes to them.
+//! - In a group that runs in every region, one region's work is not another's. So each has a [`Row`] of stretches.
+//!
+//! Merging is a union, so it can happen in any order. Every plan carries all of it, since a log is loaded from any region's plan.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as Slot;
+
+use sennit_wire::{Bookmark, MAX_ORIGINS, Origin, Shard, TopicId, Wire};
+
+use super::home::{Claim, Home};
+use super::places::{Places, StartId};
+use crate::machine::{Entry, Framed};
+
+/// Enough for three regions' starts, and the lowest of each two. The work of any more is done again.
+const MAX_RIVALS: usize = 6;
+
+/// On each shard, the entries after `start`, up to `reached`.
+#[derive(Clone, Debug)]
+struct Stretch {
+    id: StartId,
+    start: Places,
+    reached: Places,
+}
+
+impl Stretch {
+    fn new(start: Places, reached: &Bookmark) -> Self {
+        let mut stretch = Self { id: start.id(), reached: start.clone(), start };
+        stretch.reached.advance_to(reached);
+        stretch
+    }
+
+    fn has(&self, entry: &Entry) -> bool {
+        self.start.home_of(entry).is_some_and(|home| !self.reached.is_before(entry.stamp, home))
+    }
+}
+
+/// The work that counts in one region, or in all.
+#[derive(Clone, Debug)]
+pub struct Row {
+    /// It has the lowest start, and is the one that members extend.
+    main: Stretch,
+    rivals: Vec<Stretch>,
+}
+
+impl Row {
+    fn new(main: Stretch) -> Self {
+        Self { main, rivals: Vec::new() }
+    }
+
+    /// Where a member goes on from.
+    pub fn places(&self) -> &Places {
+        &self.main.reached
+    }
+
+    pub fn start(&self) -> StartId {
+        self.main.id
+    }
+
+    /// The entry's [home shard](Places::home_of), if the group has yet to have the entry.
+    pub fn unread_home(&self, entry: &Entry) -> Option<Shard> {
+        let home = self.main.start.home_of(entry)?;
+        let is_unread = self.places().is_before(entry.stamp, home);
+        (is_unread && !self.rivals.iter().any(|rival| rival.has(entry))).then_some(home)
+    }
+
+    /// Takes in a commit. One whose start is unknown counts only once a plan brings its stretch.
+    pub fn advance(&mut self, start: StartId, to: &Bookmark) {
+        if let Some(stretch) = self.stretch_from(start) {
+            stretch.reached.advance_to(to);
+            self.pass_rivals();
+        }
+    }
+
+    fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+        [&self.main].into_iter().chain(&self.rivals)
+    }
+
+    fn stretch_from(&mut self, start: StartId) -> Option<&mut Stretch> {
+        [&mut self.main].into_iter().chain(&mut self.rivals).find(|it| it.id == start)
+    }
+
+    fn merge(&mut self, other: Self) {
+        for stretch in [other.main].into_iter().chain(other.rivals) {
+            match self.stretch_from(stretch.id) {
+                Some(known) => known.reached.advance_to(&stretch.reached.bookmark()),
+                None => self.add_rival(stretch),
+            }
+        }
+        self.pass_rivals();
+        self.rivals.truncate(MAX_RIVALS);
+    }
+
+    fn add_rival(&mut self, mut rival: Stretch) {
+        let start = self.main.start.lowest(&rival.start);
+        let id = start.id();
+        if id == rival.id {
+            std::mem::swap(&mut self.main, &mut rival);
+        } else if id != self.main.id {
+            let lowest = Stretch { id, reached: start.clone(), start };
+            self.rivals.push(std::mem::replace(&mut self.main, lowest));
+        }
+        self.rivals.push(rival);
+    }
+
+    /// The end of one may be in another, so this goes round once for each.
+    fn pass_rivals(&mut self) {
+        for rival in self.rivals.iter().flat_map(|_| &self.rivals) {
+            self.main.reached.pass_over(&rival.start, &rival.reached);
+        }
+    }
+}
+
+/// All of a group's rows, as one region sees them.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    here: Origin,
+    /// That of each region which has none of its own. It stands still while the group runs in every region.
+    shared: Row,
+    /// Empty unless the group runs in every region.
+    own: BTreeMap<Origin, Row>,
+}
+
+/// What a plan has of its group's progress, besides the places of its own region. A plan from before format 7 has the
+/// default, so its places count from the beginning, and for every region that has no row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct StoredProgress {
+    /// The start of those places. None is the beginning.
+    start: Option<Framed>,
+    others: Vec<StoredStretch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+struct StoredStretch {
+    /// None is the shared row.
+    row: Option<Origin>,
+    start: Option<Framed>,
+    reached: Framed,
+}
+
+impl StoredProgress {
+    pub fn is_sound(&self) -> bool {
+        self.others.len() <= (MAX_ORIGINS + 1) * (MAX_RIVALS + 1)
+            && self.others.iter().filter_map(|it| it.row).all(|it| usize::from(it.0) < MAX_ORIGINS)
+    }
+}
+
+impl Progress {
+    /// That of a group which has just been created or reset.
+    pub fn new(here: Origin, topics: Vec<TopicId>, start: &Bookmark) -> Self {
+        Self { here, shared: Row::new(Stretch::new(Places::new(topics, start), start)), own: BTreeMap::new() }
+    }
+
+    /// What [`Self::store`] gave in the region `author`.
+    pub fn load(
+        here: Origin,
+        topics: Vec<TopicId>,
+        (author, home): (Origin, Home),
+        places: &Bookmark,
+        stored: &StoredProgress,
+    ) -> Self {
+        let beginning = Places::beginning(places.cluster, topics);
+        let row = |start: &Option<Framed>, reached| {
+            let mut from = beginning.clone();
+            start.iter().for_each(|start| from.advance_to(&start.0));
+            Row::new(Stretch::new(from, reached))
+        };
+        let authors = (home == Home::EveryRegion).then_some(author);
+        let mut rows = BTreeMap::from([(authors, row(&stored.start, places))]);
+        for other in &stored.others {
+            merge_into(rows.entry(other.row), row(&other.start, &other.reached.0));
+        }
+        let shared = rows.remove(&None).unwrap_or_else(|| rows[&authors].clone());
+        let own = rows.into_iter().filter_map(|(region, row)| Some((region?, row))).collect();
+        Self { here, shared, own }
+    }
+
+    /// This region's places and all the rest, for a plan that gives the group this home.
+    pub fn store(mut self, home: Home) -> (Bookmark, StoredProgress) {
+        let authors = (home == Home::EveryRegion).then_some(self.here);
+        match authors {
+            Some(here) => _ = self.own_row(here),
+            None => self.share_rows(),
+        }
+        let start_of = |it: &Stretch| (it.id != StartId::BEGINNING).then(|| Framed(it.start.bookmark()));
+        let mut stored = StoredProgress { start: start_of(&self.row().main), others: Vec::new() };
+        let own = self.own.iter().map(|(region, row)| (Some(*region), row));
+        for (region, row) in own.chain([(None, &self.shared)]) {
+            for stretch in row.stretches().skip(usize::from(region == authors)) {
+                let reached = Framed(stretch.reached.bookmark());
+                stored.others.push(StoredStretch { row: region, start: start_of(stretch), reached });
+            }
+        }
+        (self.row().places().bookmark(), stored)
+    }
+
+    /// This region's.
+    pub fn row(&self) -> &Row {
+        self.row_of(self.here)
+    }
+
+    pub fn row_of(&self, region: Origin) -> &Row {
+        self.own.get(&region).unwrap_or(&self.shared)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.own.values().chain([&self.shared])
+    }
+
+    /// The row that a region's commits extend while the group has this home.
+    pub fn row_for_commits(&mut self, region: Origin, home: Home) -> &mut Row {
+        if home == Home::EveryRegion { self.own_row(region) } else { &mut self.shared }
+    }
+
+    /// The same group's, after a reset.
+    pub fn restarted(&self, topics: Vec<TopicId>, start: &Bookmark) -> Self {
+        Self::new(self.here, topics, start)
+    }
+
+    /// Takes in a plan's progress. Each side comes with the claim that it was made under.
+    pub fn merge(&mut self, mine: Claim, mut other: Self, theirs: Claim) {
+        let (winner, loser) = if theirs.beats(mine) {
+            std::mem::swap(self, &mut other);
+            (theirs, mine)
+        } else {
+            (mine, theirs)
+        };
+        for (region, row) in other.own {
+            merge_into(self.own.entry(region), row);
+        }
+        match (winner.home, loser.home) {
+            // The former home worked on until it heard, and that work is only its own.
+            (Home::EveryRegion, Home::Region(former)) => self.own_row(former).merge(other.shared),
+            (Home::EveryRegion, Home::EveryRegion) => self.shared.merge(other.shared),
+            (Home::Region(_), _) => {
+                self.shared.merge(other.shared);
+                self.share_rows();
+            }
+        }
+    }
+
+    fn own_row(&mut self, region: Origin) -> &mut Row {
+        self.own.entry(region).or_insert_with(|| self.shared.clone())
+    }
+
+    /// With one home, what any region has done is done.
+    fn share_rows(&mut self) {
+        for row in std::mem::take(&mut self.own).into_values() {
+            self.shared.merge(row);
+        }
+    }
+}
+
+fn merge_into<K: Ord>(slot: Slot<K, Row>, row: Row) {
+    match slot {
+        Slot::Vacant(slot) => _ = slot.insert(row),
+        Slot::Occupied(known) => known.into_mut().merge(row),
+    }
+}

@@ -1,0 +1,50 @@
+//! A region that lacks some of a group's log neither takes the group nor creates it.
+
+use sennit_wire::AdminCommand;
+
+use super::*;
+
+/// BUG-3113.
+#[test]
+fn a_retired_regions_group_is_taken_over_only_with_the_commits_that_another_survivor_has() {
+    let mut shop = Shop::open(3, 1);
+    let worker = shop.hire(FAR);
+    shop.trade(2);
+    shop.hire(EAST);
+    shop.split_with_a_backlog(&worker, EAST);
+    shop.trade(3);
+    shop.world.destroy_region(FAR);
+    [EAST, WEST].into_iter().for_each(|region| shop.world.order(region, AdminCommand::Retire(FAR)));
+    shop.wait(10);
+    shop.world.mend_all();
+    shop.trade(12);
+    shop.assert_paid_once();
+}
+
+/// BUG-3114. The west's cards take about 25 s to bring it the entries that came before the group.
+#[test]
+fn a_region_that_is_copying_a_backlog_does_not_create_a_group_that_is_in_it() {
+    let mut shape = Shape::plain(2);
+    shape.limits.node_bytes_per_s = Some(100 << 20);
+    let mut shop = Shop::in_world(World::new(shape, 1));
+    shop.trade(2);
+    shop.world.isolate(WEST);
+    for _ in 0..60 {
+        shop.run(EAST, async |client| client.session().append(0, vec![0; 50_000]).await.unwrap());
+        shop.world.run_for(Duration::from_millis(200));
+    }
+    shop.hire(EAST);
+    shop.wait(4);
+    shop.world.nodes_of(WEST).into_iter().for_each(|node| shop.world.limit_card(node, 250_000));
+    shop.world.mend_all();
+    shop.wait(1);
+    shop.hire(WEST);
+    shop.wait(12);
+    assert!(
+        shop.run(WEST, async |client| client.describe_group("pay").await.unwrap().is_home()),
+        "it caught up too soon"
+    );
+    shop.world.nodes_of(WEST).into_iter().for_each(|node| shop.world.limit_card(node, 100 << 20));
+    shop.wait(20);
+    shop.assert_paid_once();
+}

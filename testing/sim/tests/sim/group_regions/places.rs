@@ -1,0 +1,124 @@
+//! One region's place says nothing of another's, unless they share a start and the work.
+
+use sennit_wire::AdminCommand;
+
+use super::*;
+
+impl Shop {
+    fn counts_of_payments(&mut self) -> Vec<usize> {
+        self.payers().iter().map(Vec::len).collect()
+    }
+
+    /// Returns the groups that the trim stopped at.
+    fn trim_behind_a_snapshot(&mut self, region: Origin) -> Vec<String> {
+        self.run(region, async |client| {
+            let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
+            let mut reader = session.read([&orders], Start::Oldest, Until::End).await.unwrap();
+            while reader.next().await.transpose().unwrap().is_some() {}
+            session.save_snapshot("totals", &reader.bookmark(), "state").await.unwrap();
+            session.trim_behind_snapshot("totals", [&orders]).await.unwrap().unwrap().left_for
+        })
+    }
+}
+
+/// BUG-3021. Either side may be the one that keeps the group.
+#[test]
+fn a_group_that_two_regions_create_from_the_end_skips_and_repeats_nothing_since_the_earlier_start() {
+    for (first, second) in [(EAST, WEST), (WEST, EAST)] {
+        let mut shop = Shop::open(2, 1);
+        shop.trade(1);
+        shop.world.isolate(EAST);
+        let early = shop.hire_from(first, Start::End);
+        shop.wait(4);
+        shop.trade(2);
+        shop.world.kill_client(early.id);
+        shop.hire_from(second, Start::End);
+        shop.wait(4);
+        shop.trade(2);
+        shop.world.mend_all();
+        shop.trade(12);
+        let counts = shop.counts_of_payments();
+        assert!(counts[..2] == [0, 0] && counts[2..].iter().all(|it| *it == 1), "payments: {counts:?}");
+    }
+}
+
+/// BUG-3021.
+#[test]
+fn resets_on_both_sides_of_a_split_skip_nothing_since_the_earlier_one() {
+    let mut shop = Shop::open(2, 1);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    shop.move_to(WEST, GroupMove::HereByForce).unwrap();
+    for region in [EAST, WEST] {
+        shop.run(region, async |client| client.reset_group("pay", Start::End).await.unwrap());
+        shop.trade(1);
+    }
+    shop.world.mend_all();
+    shop.wait(3);
+    shop.hire(WEST);
+    shop.wait(3);
+    assert_eq!(shop.counts_of_payments(), [0, 0, 1, 1, 1, 1]);
+}
+
+/// BUG-3022. The west's member comes late, and the east works on as the only home until it hears of the move.
+#[test]
+fn a_group_in_every_region_skips_nothing_that_only_another_region_has_done() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(EAST);
+    shop.trade(2);
+    shop.world.isolate(EAST);
+    shop.move_to(WEST, GroupMove::EveryRegion).unwrap();
+    shop.trade(6);
+    shop.world.mend_all();
+    shop.trade(6);
+    let (first, again) = shop.run(WEST, async |client| {
+        let mut member = join(&client).await;
+        let orders = client.topic("orders").await.unwrap();
+        client.session().append(&orders, "so that there is an entry").await.unwrap();
+        let first = member.next().await.unwrap().unwrap().stamp;
+        member.rewind();
+        (first, member.next().await.unwrap().unwrap().stamp)
+    });
+    assert_eq!(first, again);
+    shop.hire(WEST);
+    shop.wait(3);
+    assert_eq!(shop.counts_of_payments(), [vec![1; 4], vec![2; 24]].concat());
+}
+
+/// BUG-3022.
+#[test]
+fn an_entry_that_one_region_has_committed_can_be_skipped_in_the_others() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(EAST);
+    shop.wait(2);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.trade(1);
+    let bad = shop.orders[0];
+    assert_eq!(shop.run(EAST, async move |client| client.skip_entry("pay", bad).await), Ok(true));
+    shop.wait(7);
+    shop.hire(WEST);
+    shop.wait(2);
+    assert_eq!(shop.counts_of_payments(), [1, 2]);
+}
+
+/// BUG-3023.
+#[test]
+fn lag_and_trims_go_by_each_living_regions_own_place_in_a_group_that_runs_in_all() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(EAST);
+    shop.wait(2);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.trade(6);
+    assert_eq!([EAST, WEST].map(|region| shop.describe(region).lag_entries), [0, 12]);
+    assert_eq!(shop.trim_behind_a_snapshot(EAST), ["pay"]);
+    shop.hire(WEST);
+    shop.wait(3);
+    assert_eq!(shop.counts_of_payments(), [2; 12]);
+
+    shop.world.destroy_region(WEST);
+    shop.world.order(EAST, AdminCommand::Retire(WEST));
+    shop.order(EAST);
+    shop.wait(2);
+    assert_eq!(shop.trim_behind_a_snapshot(EAST), [""; 0]);
+}
