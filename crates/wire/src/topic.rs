@@ -75,6 +75,25 @@ pub struct NewTopic {
     /// For a group's own topic, what to add to [`TopicOptions::group_topics`].
     #[doc(hidden)]
     pub group_topics: BTreeSet<TopicId>,
+    /// For a group's own topic, what to raise [`TopicDefinition::group_life`] to.
+    #[doc(hidden)]
+    pub group_life: GroupLife,
+}
+
+/// What must outlast a consumer group's log. Without it, a deleted group and one whose places have expired would look alike.
+/// The greater is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct GroupLife {
+    /// Each deletion or reset begins the next.
+    pub generation: u64,
+    /// Whether the group may have had places in that generation.
+    pub has_begun: bool,
+}
+
+impl GroupLife {
+    pub fn is_deleted(self) -> bool {
+        self.generation > 0 && !self.has_begun
+    }
 }
 
 /// One record of the catalogue. It is encoded with its length, so a later version can add a topic's settings
@@ -89,6 +108,8 @@ pub struct TopicDefinition {
     /// this apart.
     pub key_stride: u32,
     pub options: TopicOptions,
+    /// Only a group's own topic has any but the default.
+    pub group_life: GroupLife,
     /// The last period of each origin and stride.
     pub loose_periods: BTreeMap<(Origin, u32), LoosePeriod>,
     pub config_revisions: ConfigRevisions,
@@ -275,6 +296,11 @@ impl Retain {
             (Self::For(one), Self::For(other)) => Self::For(one.max(other)),
             _ => Self::Forever,
         }
+    }
+
+    /// What the log of a group needs, if the group reads a topic with this. A place must last as long as any entry that it covers.
+    pub fn for_group_log(self) -> Self {
+        if let Self::For(age) = self { Self::For(age.max(MIN_GROUP_AGE)) } else { self }
     }
 
     /// Checks that the topic of this name may have it.
@@ -530,6 +556,7 @@ impl TopicDefinition {
             retention,
             key_stride: 0,
             options: TopicOptions { key_hash, ..TopicOptions::default() },
+            group_life: GroupLife::default(),
             loose_periods: BTreeMap::new(),
             config_revisions: ConfigRevisions::new(),
         }
@@ -563,6 +590,7 @@ impl TopicDefinition {
             retention: self.retention.merged(&other.retention),
             key_stride,
             options,
+            group_life: self.group_life.max(other.group_life),
             loose_periods,
             config_revisions,
         }
@@ -640,6 +668,7 @@ impl NewTopic {
             strict_keys: true,
             configs: Configs::new(),
             group_topics: BTreeSet::new(),
+            group_life: GroupLife::default(),
         }
     }
 
@@ -659,7 +688,7 @@ impl TopicDefinition {
     /// The catalogue keeps each region's count inside the definition, where format 4 put it.
     pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
         let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
-        let of_format_7 = (self.loose_periods.clone(), self.config_revisions.clone());
+        let of_format_7 = ((self.loose_periods.clone(), self.config_revisions.clone()), self.group_life);
         (((fields, key_moduli), self.options.clone()), Trailing(of_format_7)).to_bytes().encode(out);
     }
 
@@ -667,9 +696,18 @@ impl TopicDefinition {
         let input = &mut Decoder::new(Wire::decode(input)?);
         let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
         let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
-        let Trailing((loose_periods, config_revisions)) = Wire::decode(input)?;
+        let Trailing(((loose_periods, config_revisions), group_life)) = Wire::decode(input)?;
         Ok((
-            Self { name, shards, retention, key_stride, options, loose_periods, config_revisions },
+            Self {
+                name,
+                shards,
+                retention,
+                key_stride,
+                options,
+                group_life,
+                loose_periods,
+                config_revisions,
+            },
             key_moduli,
         ))
     }
@@ -748,7 +786,9 @@ mod tests {
         let known = (("orders".to_string(), 8u32), definition.retention.clone());
         let known =
             (((known, definition.key_stride), BTreeMap::<Origin, u32>::new()), definition.options.clone());
-        let later = ((known, definition.loose_periods.clone()), "settings".to_string()).to_bytes().to_bytes();
+        let of_format_7 =
+            ((definition.loose_periods.clone(), definition.config_revisions.clone()), definition.group_life);
+        let later = ((known, of_format_7), "settings".to_string()).to_bytes().to_bytes();
         assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));
     }
 

@@ -227,6 +227,10 @@ impl Topic {
         after_own_prefix(self.name()).is_some()
     }
 
+    pub(crate) fn group_life(&self) -> sennit_wire::GroupLife {
+        self.listing.definition.group_life
+    }
+
     /// Whether it is the log of a group that may read one of these shards.
     pub(crate) fn is_group_on(&self, shards: &[(Shard, Shard)]) -> bool {
         let is_among =

@@ -1,12 +1,15 @@
 //! A consumer group works in one region at a time (promise 14, BUG-1604).
 
 mod catching_up;
+mod expiry;
 mod places;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit::{Client, GroupError, GroupMove, GroupOptions, GroupStatus, Member, Standby, Start, Until};
+use sennit::{
+    Client, GroupError, GroupMove, GroupOptions, GroupStatus, Member, SnapshotError, Standby, Start, Until,
+};
 use sennit_sim::{Fate, Party, Process, Shape, World};
 use sennit_wire::{Origin, Request, Stamp};
 
@@ -104,6 +107,17 @@ impl Shop {
 
     fn describe(&mut self, region: Origin) -> GroupStatus {
         self.run(region, async |client| client.describe_group("pay").await.unwrap())
+    }
+
+    /// Returns the groups that the trim stopped at.
+    fn trim_behind_a_snapshot(&mut self, region: Origin) -> Result<Vec<String>, SnapshotError> {
+        self.run(region, async |client| {
+            let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
+            let mut reader = session.read([&orders], Start::Oldest, Until::End).await.unwrap();
+            while reader.next().await.transpose().unwrap().is_some() {}
+            session.save_snapshot("totals", &reader.bookmark(), "state").await.unwrap();
+            Ok(session.trim_behind_snapshot("totals", [&orders]).await?.unwrap().left_for)
+        })
     }
 
     /// For each order, the regions that paid it.

@@ -437,8 +437,9 @@ fn a_group_of_a_topic_that_is_kept_for_ever_never_expires_and_another_can_be_del
     world.block_on(&process, async move {
         assert!(join(&client, "kept", Retain::Forever).await.unwrap() > first);
         assert_eq!(join(&client, "brief", Retain::Default).await, Err(GroupError::Expired));
-        assert_eq!(client.groups().await.unwrap(), ["kept"]);
+        assert_eq!(client.groups().await.unwrap(), ["brief", "kept"]);
         client.delete_group("brief").await.unwrap();
+        assert_eq!(client.groups().await.unwrap(), ["kept"]);
         assert_eq!(client.describe_group("brief").await, Err(GroupError::Unknown("brief".into())));
     });
 }

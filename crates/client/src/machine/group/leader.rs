@@ -213,7 +213,7 @@ impl MemberCore {
             waker.wake_by_ref();
         }
         if !self.log.has_all_places() {
-            let open = || Box::new(GroupLog::new(&self.session, self.log_shard, Tolerance::Nothing));
+            let open = || Box::new(GroupLog::new(&self.session, &self.leadership.topic, Tolerance::Nothing));
             let reload = self.leadership.reload.get_or_insert_with(open);
             match client.in_background(|client| reload.poll_load(client, now, waker)) {
                 Poll::Pending => return Ok(()),

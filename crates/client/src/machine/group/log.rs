@@ -33,7 +33,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 pub use sennit_wire::COMMIT_HEADER;
 use sennit_wire::{
-    Bookmark, Origin, PerOrigin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference,
+    Bookmark, GroupLife, Origin, PerOrigin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference,
     is_ascending,
 };
 
@@ -46,7 +46,7 @@ use super::progress::{Progress, StoredProgress};
 use super::subscription::{parse_topics, plain_names, possible_shards};
 use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, SessionState, Start, Until};
-use crate::{GroupError, ReadError, metadata};
+use crate::{GroupError, ReadError, Topic, metadata};
 
 /// How many of the newest records are first searched for a plan. Each further search takes four times as many.
 const FIRST_SEARCH_RECORDS: u64 = 64;
@@ -118,14 +118,19 @@ pub enum Wish {
 }
 
 impl GroupRecord {
+    /// The place up to which it stands for all of the log.
+    fn as_of(&self) -> Option<&Bookmark> {
+        match self {
+            Self::Heartbeat(_) | Self::Hello(..) | Self::Skip(..) | Self::Wish(..) => None,
+            Self::Assignment(plan) => Some(&plan.as_of.0),
+            Self::Deletion(_, as_of) => Some(&as_of.0),
+        }
+    }
+
     /// Whether the log can be replayed from the place that its author had read to. The reader at `read` has given the
     /// record, as `entry`, and so has passed all that the author can have read.
     fn is_start(&self, entry: &Entry, read: impl FnOnce() -> Option<Bookmark>) -> bool {
-        let Framed(as_of) = match self {
-            Self::Heartbeat(_) | Self::Hello(..) | Self::Skip(..) | Self::Wish(..) => return false,
-            Self::Assignment(plan) => &plan.as_of,
-            Self::Deletion(_, as_of) => as_of,
-        };
+        let Some(as_of) = self.as_of() else { return false };
         read().is_some_and(|read| {
             let has_passed = |part: &sennit_wire::BookmarkPart| part.place().covers(&as_of.context().seen);
             (read.cluster, &read.shards) == (as_of.cluster, &as_of.shards)
@@ -298,10 +303,13 @@ impl GroupState {
 pub struct GroupLog {
     /// None if this generation has had no plan.
     pub state: Option<GroupState>,
-    /// How often the group has been deleted.
+    /// How often the group has been deleted or reset.
     pub generation: u64,
     /// Retention has dropped records that it needed, and it was loaded from what is left.
     pub has_expired: bool,
+    /// Whether it had to go by `life`, which is what the catalogue says of the group.
+    pub has_used_life: bool,
+    life: GroupLife,
     session: SessionState,
     shard: Shard,
     feed: LazyReader,
@@ -338,11 +346,17 @@ enum LoadStage {
         found: Option<(GroupRecord, Stamp)>,
     },
     Replaying,
+    /// Reads all that is left, since some of what follows the last plan has expired.
+    Salvaging {
+        /// How far the log is covered by the plans and deletions among that.
+        covered: Option<Box<Bookmark>>,
+    },
     Following,
 }
 
 impl GroupLog {
-    pub fn new(session: &SessionState, shard: Shard, tolerance: Tolerance) -> Self {
+    pub fn new(session: &SessionState, topic: &Topic, tolerance: Tolerance) -> Self {
+        let shard = topic.id().shard(0);
         let feed =
             LazyReader::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
         let stage = LoadStage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, found: None };
@@ -350,6 +364,8 @@ impl GroupLog {
             state: None,
             generation: 0,
             has_expired: false,
+            has_used_life: false,
+            life: topic.group_life(),
             session: session.clone(),
             shard,
             feed,
@@ -412,6 +428,27 @@ impl GroupLog {
                 (LoadStage::Searching { wanted: Some(_), .. }, Err(ReadError::Damaged { .. })) => {
                     self.damaged_searches += 1;
                     self.search(client, self.next_search())
+                }
+                (LoadStage::Replaying, Err(ReadError::Trimmed { .. })) if !self.has_used_life => {
+                    self.salvage(client)
+                }
+                (LoadStage::Salvaging { .. }, Err(ReadError::Trimmed { .. })) => self.salvage(client),
+                (LoadStage::Salvaging { covered }, Ok(Some(entry))) => {
+                    let start =
+                        decode(&entry).filter(|record| record.is_start(&entry, || self.feed.bookmark()));
+                    if let Some(as_of) = start.as_ref().and_then(GroupRecord::as_of) {
+                        covered.get_or_insert_with(|| Box::new(as_of.clone())).advance_to(as_of);
+                    }
+                    self.apply(client.view.origin, &entry);
+                }
+                (LoadStage::Salvaging { covered }, Ok(None)) => {
+                    let is_deleted = self.life.is_deleted() && self.state.is_none();
+                    let start = match covered {
+                        _ if is_deleted => Start::Oldest,
+                        Some(covered) => start_at(covered, &self.feed),
+                        None => Start::Beginning,
+                    };
+                    self.replay(client, start)
                 }
                 (LoadStage::Replaying, Err(ReadError::Trimmed { .. }))
                     if self.tolerance >= Tolerance::Expiry =>
@@ -555,6 +592,13 @@ impl GroupLog {
     fn search(&mut self, client: &mut ClientCore, wanted: Option<u64>) {
         self.read(client, wanted.map_or(Start::Oldest, Start::Last));
         self.stage = LoadStage::Searching { wanted, read: 0, found: None };
+    }
+
+    /// The last plan may be from a region that had heard nothing for long, and the others may cover what it does not.
+    fn salvage(&mut self, client: &mut ClientCore) {
+        self.enter(self.life.generation.min(GENERATIONS_AT_1970));
+        self.read(client, Start::Oldest);
+        (self.stage, self.has_used_life) = (LoadStage::Salvaging { covered: None }, true);
     }
 
     fn replay(&mut self, client: &mut ClientCore, start: Start) {

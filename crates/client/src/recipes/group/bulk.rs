@@ -8,7 +8,7 @@ use sennit_wire::Shard;
 
 use super::log_name;
 use crate::machine::{GroupLog, Tolerance};
-use crate::{Client, Entry, ReadError, Start, Until};
+use crate::{Client, Entry, ReadError, Start, Topic, Until};
 
 /// Fewer groups than this are loaded one by one.
 const MIN_TOGETHER: usize = 8;
@@ -32,14 +32,18 @@ impl Client {
     }
 
     async fn preload_some(&self, names: Vec<String>) -> Vec<(String, Option<GroupLog>)> {
-        let mut shards = BTreeMap::new();
+        let (mut shards, mut topics) = (BTreeMap::new(), BTreeMap::new());
         if names.len() >= MIN_TOGETHER {
             let machine = &self.shared().state.lock().machine;
-            let shard = |name: &str| Some(machine.known_topic_named(&log_name(name).ok()?)?.id().shard(0));
-            shards.extend(names.iter().filter_map(|name| Some((name.clone(), shard(name)?))));
+            for name in &names {
+                let Some(topic) = log_name(name).ok().and_then(|it| machine.known_topic_named(&it)) else {
+                    continue;
+                };
+                shards.insert(name.clone(), topic.id().shard(0));
+                topics.insert(topic.id().shard(0), topic.clone());
+            }
         }
-        let (mut logs, mut all) = (BTreeMap::new(), Vec::from_iter(shards.values().copied()));
-        all.sort_unstable();
+        let (mut logs, all) = (BTreeMap::new(), Vec::from_iter(topics.keys().copied()));
         if let Ok(totals) = self.session().totals(all).await {
             let (short, long): (Vec<_>, Vec<_>) =
                 totals.each().partition(|(_, records)| *records <= SHORT_LOG_RECORDS);
@@ -47,7 +51,7 @@ impl Client {
                 [(short, Start::Beginning), (long, Start::Time(self.shared().wall_clock() - RECENT))]
             {
                 let some = Vec::from_iter(some.iter().map(|(shard, _)| *shard));
-                logs.extend(self.load_together(some, start).await.unwrap_or_default());
+                logs.extend(self.load_together(&topics, some, start).await.unwrap_or_default());
             }
         }
         let with_log = |name| (shards.get(&name).and_then(|shard| logs.remove(shard)), name);
@@ -56,6 +60,7 @@ impl Client {
 
     async fn load_together(
         &self,
+        topics: &BTreeMap<Shard, Topic>,
         shards: Vec<Shard>,
         start: Start,
     ) -> Result<Vec<(Shard, GroupLog)>, ReadError> {
@@ -79,7 +84,7 @@ impl Client {
         }
         let end = reader.bookmark();
         let load = |(shard, (records, _)): (Shard, (Vec<Entry>, usize))| {
-            let mut log = GroupLog::new(session.state(), shard, Tolerance::Nothing);
+            let mut log = GroupLog::new(session.state(), &topics[&shard], Tolerance::Nothing);
             let is_loaded = log.load_from(self.origin(), &records, &start, &end);
             is_loaded.then_some((shard, log))
         };

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sennit_wire::{Bookmark, GROUP_PREFIX, MIN_GROUP_AGE, Origin, Shard, ShardSet, Stamp, Time, TopicId};
+use sennit_wire::{Bookmark, GROUP_PREFIX, GroupLife, Origin, Shard, ShardSet, Stamp, Time, TopicId};
 
 pub use self::status::{GroupPlace, GroupStatus, MemberStatus, RepeatedWork, ShardLag, StampRange};
 pub use self::steer::GroupMove;
@@ -124,13 +124,14 @@ impl Session {
             *topic = client.topic(topic.name()).await?;
         }
         // A group that exists keeps its retention.
-        let retain = log_retention(&topics);
+        let retain =
+            topics.iter().map(|it| it.retain().for_group_log()).reduce(Retain::longer).unwrap_or_default();
         let group_topics = topics.iter().map(Topic::id).collect();
         let log = match client
             .create_topic_from(NewTopic { retain, group_topics, ..NewTopic::new(&log_name(name)?, 1) })
             .await
         {
-            Err(TopicError::OtherRetention { name, .. }) => client.topic(&name).await?,
+            Err(TopicError::OtherRetention { name, .. }) => client.describe_topic(&name).await?,
             created => created?,
         };
         let own = Subscription::new(topics)?;
@@ -141,6 +142,8 @@ impl Session {
         let member = Member(driver.clone());
         self.client().shared().spawn(async move { driver.run_to_end(&driver.tasks.background).await });
         member.0.wait(&member.0.tasks.application, machine::MemberCore::poll_joined).await?;
+        let generation = member.0.machine.lock().generation();
+        self.client().record_life(&log, GroupLife { generation, has_begun: true }).await?;
         Ok(member)
     }
 }
@@ -272,8 +275,8 @@ impl fmt::Debug for Member {
 impl Client {
     /// Moves the bookmark back to the place of each group that is behind it, and returns their names.
     ///
-    /// Only a group's log says which topic it reads. So this fails at any group that cannot be loaded, unless that has
-    /// no place to keep (S3).
+    /// Only a group's log says which topic it reads. So this fails at any group that cannot be loaded, unless that is
+    /// deleted, or no member has ever named one of the bookmark's topics (S3).
     pub(crate) async fn rewind_to_groups(
         &self,
         bookmark: &mut Bookmark,
@@ -290,19 +293,31 @@ impl Client {
                     behind.push(name);
                 }
                 Err(error) if is_gone(&error) => {}
-                Err(GroupError::Forbidden) => {
-                    if self
-                        .describe_topic(&format!("{GROUP_PREFIX}{name}"))
-                        .await?
-                        .is_group_on(&wanted.shards)
-                    {
-                        return Err(SnapshotError::GroupForbidden(name));
-                    }
-                }
+                Err(GroupError::Forbidden | GroupError::Expired)
+                    if !self.may_be_group_on(&name, wanted).await? => {}
+                Err(GroupError::Forbidden) => return Err(SnapshotError::GroupForbidden(name)),
                 Err(error) => return Err(SnapshotError::Group { name, error }),
             }
         }
         Ok(behind)
+    }
+
+    async fn may_be_group_on(&self, name: &str, bookmark: &Bookmark) -> Result<bool, TopicError> {
+        Ok(self.describe_topic(&format!("{GROUP_PREFIX}{name}")).await?.is_group_on(&bookmark.shards))
+    }
+
+    /// Has the catalogue keep what a group's log has said. A group that was never deleted or reset needs no record.
+    async fn record_life(&self, log: &Topic, group_life: GroupLife) -> Result<(), TopicError> {
+        if group_life.generation == 0 || group_life <= log.group_life() {
+            return Ok(());
+        }
+        match self
+            .create_topic_from(NewTopic { retain: log.retain(), group_life, ..NewTopic::new(log.name(), 1) })
+            .await
+        {
+            Ok(_) | Err(TopicError::OtherRetention { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// The bookmark, moved back to the group's place. None if the group is not behind it on any of its shards.
@@ -337,12 +352,25 @@ impl Client {
     }
 
     async fn load_group(&self, name: &str, tolerance: Tolerance) -> Result<Loaded, GroupError> {
-        let shard = match self.topic(&log_name(name)?).await {
+        let topic = match self.topic(&log_name(name)?).await {
             Err(TopicError::Unknown(_)) => return Err(GroupError::Unknown(name.into())),
-            found => found?.id().shard(0),
+            found => found?,
         };
-        let session = self.session();
-        let mut loaded = Loaded { log: GroupLog::new(session.state(), shard, tolerance), session, shard };
+        let loaded = self.load_log(topic.clone(), tolerance).await;
+        if loaded.as_ref().map_or_else(|error| *error == GroupError::Expired, |it| it.log.has_used_life) {
+            // The topic may have come from the cache.
+            let fresh = self.describe_topic(topic.name()).await?;
+            if fresh.group_life() != topic.group_life() {
+                return self.load_log(fresh, tolerance).await;
+            }
+        }
+        loaded
+    }
+
+    async fn load_log(&self, topic: Topic, tolerance: Tolerance) -> Result<Loaded, GroupError> {
+        let (session, shard) = (self.session(), topic.id().shard(0));
+        let mut loaded =
+            Loaded { log: GroupLog::new(session.state(), &topic, tolerance), session, topic, shard };
         poll_fn(|context| {
             self.shared().with(|state, now| loaded.log.poll_load(&mut state.machine, now, context.waker()))
         })
@@ -378,34 +406,34 @@ impl Client {
     }
 }
 
-/// A place must last as long as any entry that it covers.
-fn log_retention(topics: &[Topic]) -> Retain {
-    let longest = topics.iter().map(Topic::retain).reduce(Retain::longer);
-    match longest.expect("a group has a topic") {
-        Retain::For(age) => Retain::For(age.max(MIN_GROUP_AGE)),
-        other => other,
-    }
-}
-
 fn log_name(group: &str) -> Result<String, GroupError> {
     let name = format!("{GROUP_PREFIX}{group}");
     TopicId::of(&name).map(|_| name).map_err(|_| GroupError::BadName)
 }
 
 fn is_gone(error: &GroupError) -> bool {
-    matches!(error, GroupError::Unknown(_) | GroupError::Expired)
+    matches!(error, GroupError::Unknown(_))
 }
 
 /// A group's log, read to its end by someone who is no member. It is closed when it is dropped.
 struct Loaded {
     session: Session,
+    topic: Topic,
     shard: Shard,
     log: GroupLog,
 }
 
 impl Loaded {
     fn into_state(mut self, name: &str) -> Result<GroupState, GroupError> {
-        self.log.state.take().ok_or_else(|| GroupError::Unknown(name.into()))
+        self.log.state.take().ok_or_else(|| self.why_missing(name))
+    }
+
+    fn state(&self, name: &str) -> Result<&GroupState, GroupError> {
+        self.log.state.as_ref().ok_or_else(|| self.why_missing(name))
+    }
+
+    fn why_missing(&self, name: &str) -> GroupError {
+        if self.log.has_expired { GroupError::Expired } else { GroupError::Unknown(name.into()) }
     }
 }
 

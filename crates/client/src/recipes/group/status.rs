@@ -142,7 +142,7 @@ impl Client {
 
     /// The name of every consumer group that this region knows of, in order.
     ///
-    /// Those that were deleted or have expired are left out, if the token may read `_group.NAME` to learn that.
+    /// Those that were deleted are left out, if the token may read `_group.NAME` to learn that.
     pub async fn groups(&self) -> Result<Vec<String>, GroupError> {
         let exists = |(name, log): (String, Option<GroupLog>)| async move {
             let loaded = self.state_of(&name, log).await;
@@ -230,12 +230,12 @@ impl Client {
         Ok(status)
     }
 
-    /// Like [`Self::groups`], but it reads no log, and so has the deleted and expired ones too.
+    /// Like [`Self::groups`], but it reads no log, and so has the deleted ones too.
     pub async fn group_names(&self) -> Result<Vec<String>, GroupError> {
         Ok(self.names_after(GROUP_PREFIX).await?)
     }
 
-    /// Describes several groups, a few at a time, and leaves out the deleted and expired ones. Those that are not
+    /// Describes several groups, a few at a time, and leaves out the deleted ones. Those that are not
     /// done within `timeout` are errors.
     pub async fn describe_groups(
         &self,

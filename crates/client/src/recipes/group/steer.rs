@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
-use sennit_wire::{Origin, Stamp, Wire};
+use sennit_wire::{GroupLife, Origin, Stamp, Wire};
 
 use super::Loaded;
 use crate::machine::{
@@ -55,9 +55,13 @@ impl Client {
             let (record, conditions) = loaded.log.reset(state, &start).into_append(None);
             let conditions = if self.cluster().regions.len() > 1 { conditions.leased() } else { conditions };
             match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
-                Err(error) if error.conflict().is_some() => {}
-                outcome => return Ok(outcome.map(drop)?),
+                Err(error) if error.conflict().is_some() => continue,
+                outcome => outcome.map(drop)?,
             }
+            let life = GroupLife { generation: loaded.log.generation + 1, has_begun: true };
+            // The reset is done, and must not seem to have failed. The next member to join records it too.
+            self.record_life(&loaded.topic, life).await.ok();
+            return Ok(());
         }
         Err(GroupError::TimedOut)
     }
@@ -116,8 +120,14 @@ impl Client {
                 .last_active
                 .is_some_and(|(origin, time)| has_members(origin) && self.age(time) < SESSION_TIMEOUT)
         };
+        let record_deletion =
+            |generation| self.record_life(&loaded.topic, GroupLife { generation, has_begun: false });
         match &loaded.log.state {
-            None if !has_expired => return Err(GroupError::Unknown(name.into())),
+            None if !has_expired => {
+                // An earlier deletion may have been cut short.
+                record_deletion(loaded.log.generation).await?;
+                return Err(GroupError::Unknown(name.into()));
+            }
             Some(state) if is_active(state) => return Err(GroupError::Active),
             _ => {}
         }
@@ -126,6 +136,7 @@ impl Client {
             Err(error) if error.conflict().is_some() => return Err(GroupError::Active),
             outcome => outcome.map(drop)?,
         }
+        record_deletion(loaded.log.generation + 1).await?;
         if !is_damaged {
             return Ok(());
         }
@@ -192,12 +203,6 @@ impl Client {
 }
 
 impl Loaded {
-    fn state(&self, name: &str) -> Result<&GroupState, GroupError> {
-        let missing =
-            || if self.log.has_expired { GroupError::Expired } else { GroupError::Unknown(name.into()) };
-        self.log.state.as_ref().ok_or_else(missing)
-    }
-
     /// Waits until this region has all that those had logged when they got all that is in the log now.
     async fn hear_from(&self, regions: &[Origin], linger: Duration) -> Result<(), GroupError> {
         self.session.client().hear_from(regions, Some(self.mark().await?), linger).await

@@ -74,10 +74,13 @@ pub(crate) fn create_topic(
         let known = &known[&topic].definition;
         let retention = known.retention.created_again(definition.retain());
         let shards = known.shards.max(new.shards);
-        if (is_news || (&retention, shards) != (&known.retention, known.shards)) && known.name == new.name {
+        let group_life = known.group_life.max(new.group_life);
+        let is_extended =
+            (&retention, shards, group_life) != (&known.retention, known.shards, known.group_life);
+        if (is_news || is_extended) && known.name == new.name {
             tracing::info!(name = new.name, retain = %new.retain, shards, "extending a group's log");
             let options = TopicOptions { group_topics, ..known.options.clone() };
-            log(ctx, builder, TopicDefinition { retention, shards, options, ..known.clone() });
+            log(ctx, builder, TopicDefinition { retention, shards, options, group_life, ..known.clone() });
         }
     }
     Ok(builder.answer_lookup(ctx, id, topic))
@@ -229,6 +232,10 @@ pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: To
     change(ctx, builder, CatalogueChange::Logged(ctx.setup.origin, definition));
     if is_recreation {
         change(ctx, builder, CatalogueChange::Recreated(topic, builder.fence()));
+    }
+    for lengthened in builder.state.catalogue.lengthened_group_logs(topic, before) {
+        tracing::info!(name = lengthened.name, retain = %lengthened.retain(), "lengthening a group's log");
+        log(ctx, builder, lengthened);
     }
 }
 

@@ -14,6 +14,7 @@ mod advancer;
 mod catalogue;
 mod copy_spans;
 mod cut;
+mod group_logs;
 mod joining;
 mod names;
 mod old_leases;

@@ -8,17 +8,6 @@ impl Shop {
     fn counts_of_payments(&mut self) -> Vec<usize> {
         self.payers().iter().map(Vec::len).collect()
     }
-
-    /// Returns the groups that the trim stopped at.
-    fn trim_behind_a_snapshot(&mut self, region: Origin) -> Vec<String> {
-        self.run(region, async |client| {
-            let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
-            let mut reader = session.read([&orders], Start::Oldest, Until::End).await.unwrap();
-            while reader.next().await.transpose().unwrap().is_some() {}
-            session.save_snapshot("totals", &reader.bookmark(), "state").await.unwrap();
-            session.trim_behind_snapshot("totals", [&orders]).await.unwrap().unwrap().left_for
-        })
-    }
 }
 
 /// BUG-3021. Either side may be the one that keeps the group.
@@ -111,7 +100,7 @@ fn lag_and_trims_go_by_each_living_regions_own_place_in_a_group_that_runs_in_all
     shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
     shop.trade(6);
     assert_eq!([EAST, WEST].map(|region| shop.describe(region).lag_entries), [0, 12]);
-    assert_eq!(shop.trim_behind_a_snapshot(EAST), ["pay"]);
+    assert_eq!(shop.trim_behind_a_snapshot(EAST).unwrap(), ["pay"]);
     shop.hire(WEST);
     shop.wait(3);
     assert_eq!(shop.counts_of_payments(), [2; 12]);
@@ -120,5 +109,5 @@ fn lag_and_trims_go_by_each_living_regions_own_place_in_a_group_that_runs_in_all
     shop.world.order(EAST, AdminCommand::Retire(WEST));
     shop.order(EAST);
     shop.wait(2);
-    assert_eq!(shop.trim_behind_a_snapshot(EAST), [""; 0]);
+    assert_eq!(shop.trim_behind_a_snapshot(EAST).unwrap(), [""; 0]);
 }

@@ -1,0 +1,69 @@
+//! A group's places outlive its entries, and a record that has expired never counts as one that was never written.
+
+use sennit::Retain;
+
+use super::*;
+
+const LONGER_THAN_RETENTION: u64 = 25;
+
+fn open_with_retention(regions: usize) -> Shop {
+    let mut shape = Shape::plain(regions);
+    shape.storage.retain_age = Some(Duration::from_secs(12));
+    Shop::in_world(World::new(shape, 1))
+}
+
+/// BUG-3029. The group has no member when its topic changes, and in a split neither region knows of both at first.
+#[test]
+fn a_topic_that_is_made_forever_keeps_its_groups_places_for_ever() {
+    for is_split in [false, true] {
+        let mut shop = open_with_retention(2);
+        if is_split {
+            shop.world.isolate(EAST);
+        }
+        shop.run(EAST, async |client| join(&client).await.leave().await);
+        shop.run(WEST, async |client| client.set_retention("orders", Retain::Forever).await.unwrap());
+        shop.world.mend_all();
+        shop.trade(1);
+        shop.wait(LONGER_THAN_RETENTION);
+        assert_eq!(shop.trim_behind_a_snapshot(EAST).unwrap(), ["pay"]);
+        assert_eq!([EAST, WEST].map(|region| shop.describe(region).lag_entries), [2, 2]);
+    }
+}
+
+/// BUG-3029.
+#[test]
+fn a_trim_behind_a_snapshot_stops_at_a_group_whose_places_have_expired_until_that_is_deleted() {
+    let mut shop = open_with_retention(1);
+    shop.run(EAST, async |client| {
+        join(&client).await.leave().await;
+        let letters = client.create_topic("letters", 1).await.unwrap();
+        client.session().join_group("mail", &letters, Default::default()).await.unwrap().leave().await;
+    });
+    shop.wait(LONGER_THAN_RETENTION);
+    shop.order(EAST);
+    let expired = SnapshotError::Group { name: "pay".into(), error: GroupError::Expired };
+    assert_eq!(shop.trim_behind_a_snapshot(EAST), Err(expired));
+    shop.run(EAST, async |client| client.delete_group("pay").await.unwrap());
+    shop.wait(LONGER_THAN_RETENTION);
+    shop.order(EAST);
+    assert_eq!(shop.trim_behind_a_snapshot(EAST), Ok(vec![]));
+}
+
+/// BUG-3031.
+#[test]
+fn a_group_stays_deleted_after_its_deletion_has_expired_and_only_until_it_is_created_again() {
+    let mut shop = open_with_retention(1);
+    let describe = async |client: Client| client.describe_group("pay").await.map(|it| it.members.len());
+    shop.run(EAST, async |client| {
+        join(&client).await.leave().await;
+        client.delete_group("pay").await.unwrap();
+    });
+    shop.wait(LONGER_THAN_RETENTION);
+    assert_eq!(shop.run(EAST, describe), Err(GroupError::Unknown("pay".into())));
+    let worker = shop.hire_from(EAST, Start::End);
+    shop.wait(1);
+    assert_eq!(shop.run(EAST, describe), Ok(1));
+    shop.world.kill_client(worker.id);
+    shop.wait(LONGER_THAN_RETENTION);
+    assert_eq!(shop.run(EAST, describe), Err(GroupError::Expired));
+}
