@@ -72,12 +72,15 @@ impl MemberCore {
                 self.handle_plan(client, now)?;
             }
             GroupEvent::Deleted => return Err(GroupError::Deleted),
-            GroupEvent::Remote { region, is_commit } => {
+            GroupEvent::Remote { region, is_commit, is_plan } => {
                 // Its plan may have changed the topics.
                 self.checked_state()?;
                 self.follow_start(client);
                 if self.claim() != self.known_claim {
                     self.handle_plan(client, now)?;
+                }
+                if is_plan && self.other_home().is_some() {
+                    self.planned_at = now;
                 }
                 if self.other_home() == Some(region) {
                     self.home_heard_at = now;

@@ -225,6 +225,7 @@ pub enum GroupEvent {
     Remote {
         region: Origin,
         is_commit: bool,
+        is_plan: bool,
     },
     /// A record that counts for nothing.
     Other,
@@ -240,7 +241,7 @@ pub struct GroupState {
     pub owners: Owners,
     pub terms: Terms,
     pub notes: Notes,
-    /// Whether the last plan of its home left a member there, or asked for the group.
+    /// False once a plan of its home has left no member there, without asking for the group.
     pub is_attended: bool,
     /// The region and time of the last record.
     pub last_active: Option<(Origin, SystemTime)>,
@@ -654,6 +655,7 @@ impl GroupLog {
                 GroupEvent::Remote {
                     region: entry.origin(),
                     is_commit: entry.header(COMMIT_HEADER).is_some(),
+                    is_plan: matches!(event, GroupEvent::Planned(_)),
                 }
             }
             event => event,
@@ -663,6 +665,7 @@ impl GroupLog {
     fn apply_plan(&mut self, plan: &Assignment, here: Origin, entry: &Entry) -> GroupEvent {
         self.state.take_if(|state| plan.topics < state.topics);
         let planned = GroupState::of(plan, here, entry.stamp);
+        let is_repeat = planned.terms.claim.other_home(entry.origin()).is_some();
         let state = self.state.get_or_insert_with(|| planned.clone());
         if state.topics != plan.topics {
             return GroupEvent::Other;
@@ -684,8 +687,9 @@ impl GroupLog {
             state.progress.merge(former, progress, terms.claim);
         }
         state.add_skips(notes.skips);
+        // A plan from outside the home only repeats what a standby knew, and cannot say that the members have left.
         if is_current {
-            state.is_attended = !plan.owners.is_empty() || terms.claim.is_requested();
+            state.is_attended = is_repeat || !plan.owners.is_empty() || terms.claim.is_requested();
         }
         if !state.terms.claim.lets_work(here) {
             state.owners.clear();

@@ -14,8 +14,8 @@ use super::takeover::RoundTrip;
 use super::terms::{GroupOrder, Terms};
 use super::{
     AppendState, Delivered, HEARTBEAT_INTERVAL, MemberCore, MemberState, PLAN_INTERVAL,
-    PLAN_INTERVAL_RECORDS, PLAN_INTERVAL_RECORDS_EACH, PendingWrite, SESSION_TIMEOUT, encode_record,
-    poll_append,
+    PLAN_INTERVAL_RECORDS, PLAN_INTERVAL_RECORDS_EACH, PendingWrite, SESSION_TIMEOUT, STANDBY_PLAN_INTERVAL,
+    encode_record, poll_append,
 };
 use crate::machine::{ClientCore, Conditions, Until};
 use crate::{AppendError, GroupError, Topic};
@@ -113,10 +113,18 @@ impl MemberCore {
         Ok(())
     }
 
+    /// While its region may not work and hears no plans, retention there would take the last.
+    fn must_keep_places(&self, now: Time) -> bool {
+        self.claim().is_some_and(|claim| !claim.lets_work(self.here))
+            && now - self.planned_at >= STANDBY_PLAN_INTERVAL
+    }
+
     /// A member that stands by for another region is in no plan, so it sends only those that it needs to read back.
     fn is_heartbeat_due(&mut self, client: &mut ClientCore, now: Time) -> bool {
         let is_elsewhere = self.other_home().is_some();
-        let is_quiet = is_elsewhere && !self.round_trip.as_ref().is_some_and(RoundTrip::awaits_echo);
+        let is_quiet = is_elsewhere
+            && !self.round_trip.as_ref().is_some_and(RoundTrip::awaits_echo)
+            && !self.must_keep_places(now);
         if is_quiet && now >= self.heartbeat_at + HEARTBEAT_INTERVAL {
             self.heartbeat_at = now;
         }
@@ -172,8 +180,11 @@ impl MemberCore {
             }
         };
         self.needs_review = false;
-        let Some(claim) = self.next_claim(state.terms.claim, is_leaving) else { return Ok(None) };
-        if claim.is_requested() {
+        let unchanged = (!is_leaving && self.must_keep_places(now)).then_some(state.terms.claim);
+        let Some(claim) = self.next_claim(state.terms.claim, is_leaving).or(unchanged) else {
+            return Ok(None);
+        };
+        if !claim.lets_work(self.here) {
             self.leadership.wants_places |= !self.log.has_all_places();
             return Ok(self
                 .log

@@ -67,3 +67,38 @@ fn a_group_stays_deleted_after_its_deletion_has_expired_and_only_until_it_is_cre
     shop.wait(LONGER_THAN_RETENTION);
     assert_eq!(shop.run(EAST, describe), Err(GroupError::Expired));
 }
+
+/// BUG-3030.
+#[test]
+fn a_standby_keeps_its_groups_places_while_the_home_is_away_for_longer_than_retention() {
+    let mut shop = open_with_retention(2);
+    shop.hire(EAST);
+    shop.trade(2);
+    shop.hire(WEST);
+    shop.wait(1);
+    shop.world.isolate(EAST);
+    shop.order(WEST);
+    shop.wait(LONGER_THAN_RETENTION);
+    let standby = shop.run(WEST, async |client| join_from(&client, Start::Oldest).await.standby());
+    assert_eq!(standby, shop.describe(EAST).home.map(Standby::ForRegion));
+    assert_eq!(shop.describe(WEST).lag_entries, 1);
+    shop.move_to(WEST, GroupMove::HereByForce).unwrap();
+    shop.wait(2);
+    assert_eq!(shop.describe(WEST).lag_entries, 0);
+}
+
+/// BUG-3030. The standby's plan is the last in the home's order, and what it had read up to expires at the heal.
+#[test]
+fn a_standbys_late_plan_does_not_make_the_homes_places_seem_expired() {
+    let mut shop = open_with_retention(2);
+    let worker = shop.hire(EAST);
+    shop.wait(2);
+    let standby = shop.hire(WEST);
+    shop.wait(1);
+    shop.world.isolate(EAST);
+    shop.wait(LONGER_THAN_RETENTION);
+    [worker, standby].into_iter().for_each(|process| shop.world.kill_client(process.id));
+    shop.world.mend_all();
+    shop.wait(5);
+    assert_eq!(shop.describe(EAST).lag_entries, 0);
+}
