@@ -71,6 +71,7 @@ pub use self::group::{
 pub(crate) use self::group::{GroupLog, GroupRecord, GroupState, MAX_SKIPS, SESSION_TIMEOUT, Tolerance};
 pub use self::op_context::{OpContext, Operation};
 pub use self::operation::PendingOp;
+pub(crate) use self::operation::Sleep;
 pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};

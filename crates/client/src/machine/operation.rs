@@ -4,6 +4,7 @@
 //! does no harm.
 
 use std::task::Waker;
+use std::time::Duration;
 
 use sennit_wire::Time;
 
@@ -71,4 +72,31 @@ impl ClientCore {
     pub(super) fn ctx(&mut self, mailbox: Mailbox, now: Time) -> OpContext<'_> {
         OpContext { now, view: &mut self.view, calls: &mut self.calls, mailbox }
     }
+}
+
+/// Waits for so long on the client's clock, which may be a simulated one.
+pub(crate) struct Sleep {
+    time: Duration,
+    ends_at: Option<Time>,
+}
+
+impl Sleep {
+    pub fn new(time: Duration) -> Self {
+        Self { time, ends_at: None }
+    }
+}
+
+impl Operation for Sleep {
+    type Output = ();
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<()> {
+        let ends_at = *self.ends_at.get_or_insert(ctx.now + self.time);
+        ctx.has_come(ends_at).then_some(())
+    }
+
+    fn time_allowed(&self, timeout: Duration) -> Duration {
+        timeout.saturating_add(self.time)
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) {}
 }

@@ -478,3 +478,21 @@ fn a_group_can_be_forced_away_from_a_region_that_was_cut_off_while_it_asked_for_
     shop.trade(5);
     shop.heal_and_assert_that_repeats_are_named(WEST);
 }
+
+/// BUG-3028.
+#[test]
+fn a_live_group_is_not_deleted_for_a_slow_clock_or_from_beyond_a_split() {
+    let mut shop = Shop::open(2, 1);
+    let delete = async |client: Client| client.delete_group("pay").await;
+    shop.world.nodes_of(EAST).into_iter().for_each(|node| shop.world.jump_wall_clock(node, -60_000));
+    let worker = shop.hire(EAST);
+    shop.wait(6);
+    assert_eq!([EAST, WEST].map(|region| shop.run(region, delete)), [const { Err(GroupError::Active) }; 2]);
+    shop.world.isolate(EAST);
+    shop.wait(4);
+    assert!(matches!(shop.run(WEST, delete), Err(GroupError::Elsewhere { .. })));
+    shop.world.mend_all();
+    shop.world.kill_client(worker.id);
+    shop.wait(2);
+    assert_eq!(shop.run(WEST, delete), Ok(()));
+}

@@ -113,7 +113,7 @@ impl MemberCore {
                 return self.committed = Some(Err(error.clone()));
             }
             commit.append = match commit.append {
-                AppendState::Behind(plan) if self.has_read(plan) => AppendState::Unsent,
+                AppendState::Behind(plan) if self.log.has_read(plan) => AppendState::Unsent,
                 AppendState::Unsent | AppendState::Behind(_)
                     if matches!(self.work, Delivered::Lost { .. }) =>
                 {

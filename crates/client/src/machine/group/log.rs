@@ -231,6 +231,13 @@ pub enum GroupEvent {
     Other,
 }
 
+impl GroupEvent {
+    /// Whether a member, or an operator who steers the group, has been at work.
+    pub fn is_activity(&self) -> bool {
+        !matches!(self, Self::Deleted | Self::Other)
+    }
+}
+
 /// What the log's records add up to, as one region sees them.
 #[derive(Clone, Debug)]
 pub struct GroupState {
@@ -540,6 +547,10 @@ impl GroupLog {
     /// The place after the last record that was applied, in a log that is loaded.
     pub fn bookmark(&self) -> Bookmark {
         self.feed.bookmark().or_else(|| self.passed_to.clone()).expect("a loaded log is open")
+    }
+
+    pub fn has_read(&self, stamp: Stamp) -> bool {
+        self.bookmark().place_on(self.shard, stamp.origin()) >= Some(stamp)
     }
 
     /// G8. Stops reading, and passes over the records up to `place`. They must change nothing but other members' places.

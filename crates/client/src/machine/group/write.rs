@@ -38,7 +38,7 @@ impl MemberCore {
         }
         let write = self.write.as_ref().expect("it is still there");
         match write.append {
-            AppendState::Behind(stamp) if !self.has_read(stamp) => return Ok(()),
+            AppendState::Behind(stamp) if !self.log.has_read(stamp) => return Ok(()),
             AppendState::Behind(stamp) if !write.is_plan => {
                 self.round_trip.iter_mut().for_each(|trip| trip.handle_echo(stamp));
                 // A proposal is settled soon, even in a split, so joining waits for that.

@@ -7,12 +7,16 @@ use sennit_wire::{GroupLife, Origin, Stamp, Wire};
 
 use super::Loaded;
 use crate::machine::{
-    Claim, GroupRecord, GroupState, HearFromRegions, Home, LEASE_WAIT, MAX_SKIPS, SESSION_TIMEOUT, Tolerance,
+    Claim, GroupRecord, GroupState, HearFromRegions, Home, LEASE_WAIT, MAX_SKIPS, SESSION_TIMEOUT, Sleep,
+    Tolerance,
 };
 use crate::{Client, GroupError, MemberId, ReadError, Start, Until};
 
 /// An operator's plan is tried this often if members' plans keep coming first.
 const MAX_ATTEMPTS: usize = 16;
+
+/// A deletion looks this often in a session's timeout for a sign of life.
+const LOOKS_FOR_MEMBERS: u32 = 4;
 
 /// The log has room for more, in case several operators skip entries at once.
 const MAX_PENDING_SKIPS: usize = 1000;
@@ -98,45 +102,34 @@ impl Client {
     /// Forgets a group's topics and places, here at once and in the other regions as they hear of it. The next member
     /// to join creates it anew, from its own `start`.
     ///
-    /// It fails with [`GroupError::Active`] if a member has been heard from lately. One that was not heard, such as
-    /// in a split, ends with [`GroupError::Deleted`]. The token must grant reading and appending to `_group.NAME`.
+    /// It fails with [`GroupError::Active`] if a member is alive, and takes three seconds to tell that one has died. It fails with
+    /// [`GroupError::Elsewhere`] if a region that the group works in is out of reach. A member that stands by, or that it cannot
+    /// know of, ends with [`GroupError::Deleted`]. The token must grant reading and appending to `_group.NAME`.
     ///
     /// If some of the group's records are lost, it may fail with [`GroupError::DamagedIn`], which names the region to do it in.
     pub async fn delete_group(&self, name: &str) -> Result<(), GroupError> {
         let loaded = self.load_group(name, Tolerance::Nothing).await;
         let is_damaged = matches!(loaded, Err(GroupError::Read(ReadError::Damaged { .. })));
-        let (loaded, has_expired) = match loaded {
+        let (mut loaded, has_expired) = match loaded {
             Err(GroupError::Expired | GroupError::Read(ReadError::Damaged { .. })) => {
                 (self.load_group(name, Tolerance::Loss).await?, true)
             }
             loaded => (loaded?, false),
         };
-        let is_active = |state: &GroupState| {
-            let has_members = |origin| match state.terms.claim.home {
-                Home::EveryRegion => origin != self.origin() || !state.owners.is_empty(),
-                Home::Region(_) => state.is_attended,
-            };
-            state
-                .last_active
-                .is_some_and(|(origin, time)| has_members(origin) && self.age(time) < SESSION_TIMEOUT)
-        };
-        let record_deletion =
-            |generation| self.record_life(&loaded.topic, GroupLife { generation, has_begun: false });
-        match &loaded.log.state {
-            None if !has_expired => {
-                // An earlier deletion may have been cut short.
-                record_deletion(loaded.log.generation).await?;
-                return Err(GroupError::Unknown(name.into()));
-            }
-            Some(state) if is_active(state) => return Err(GroupError::Active),
-            _ => {}
+        let deleted_in = |generation| GroupLife { generation, has_begun: false };
+        if loaded.log.state.is_none() && !has_expired {
+            // An earlier deletion may have been cut short.
+            self.record_life(&loaded.topic, deleted_in(loaded.log.generation)).await?;
+            return Err(GroupError::Unknown(name.into()));
+        } else if loaded.has_live_member().await? {
+            return Err(GroupError::Active);
         }
         let (record, conditions) = loaded.log.deletion();
         match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
             Err(error) if error.conflict().is_some() => return Err(GroupError::Active),
             outcome => outcome.map(drop)?,
         }
-        record_deletion(loaded.log.generation + 1).await?;
+        self.record_life(&loaded.topic, deleted_in(loaded.log.generation + 1)).await?;
         if !is_damaged {
             return Ok(());
         }
@@ -206,6 +199,46 @@ impl Loaded {
     /// Waits until this region has all that those had logged when they got all that is in the log now.
     async fn hear_from(&self, regions: &[Origin], linger: Duration) -> Result<(), GroupError> {
         self.session.client().hear_from(regions, Some(self.mark().await?), linger).await
+    }
+
+    /// Watches the log for as long as a member may be silent. No record's time counts, since clocks may differ.
+    async fn has_live_member(&mut self) -> Result<bool, GroupError> {
+        if self.log.state.is_none() {
+            return Ok(false);
+        }
+        self.catch_up().await?;
+        let may_have_members =
+            |state: &GroupState| state.is_attended || state.terms.claim.home == Home::EveryRegion;
+        if !self.log.state.as_ref().is_some_and(may_have_members) {
+            return Ok(false);
+        }
+        for _ in 0..LOOKS_FOR_MEMBERS {
+            self.session.client().shared().run(Sleep::new(SESSION_TIMEOUT / LOOKS_FOR_MEMBERS)).await;
+            if self.catch_up().await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Reads all that the group's home has logged so far. Returns whether that had any activity.
+    async fn catch_up(&mut self) -> Result<bool, GroupError> {
+        let client = self.session.client().clone();
+        let is_home = |region| self.log.state.iter().any(|it| it.terms.claim.other_home(region).is_none());
+        let homes = Vec::from_iter(client.origins().filter(|it| *it != client.origin() && is_home(*it)));
+        if !homes.is_empty() {
+            self.hear_from(&homes, Duration::ZERO).await?;
+        }
+        let (mark, mut was_active) = (self.mark().await?, false);
+        while !self.log.has_read(mark) {
+            let event = poll_fn(|context| {
+                client
+                    .shared()
+                    .with(|state, now| self.log.poll_event(&mut state.machine, now, context.waker()))
+            });
+            was_active |= event.await?.is_activity();
+        }
+        Ok(was_active)
     }
 
     /// Appends a record that counts for nothing.
