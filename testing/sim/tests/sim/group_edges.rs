@@ -609,3 +609,28 @@ fn each_order_has_one_whole_result_and_the_log_has_none_while_each_node_fails_in
         assert!(log.iter().all(|text| !text.starts_with("order ")));
     });
 }
+
+/// BUG-3025.
+#[test]
+fn a_member_that_has_ended_does_not_deny_a_commit_whose_outcome_was_unknown() {
+    let (mut world, process) = start(1);
+    let mut member = run(&mut world, &process, async |client| {
+        client.session().append(&orders(&client).await, "order").await.unwrap();
+        let mut member = join(&client, Start::Beginning).await;
+        member.next().await.unwrap().unwrap();
+        member
+    });
+    let party = Party::Client(process.id);
+    world.drop_messages(move |it| it.to == party);
+    let is_unknown = |outcome| matches!(outcome, Err(GroupError::Append(AppendError::Unknown(_))));
+    let mut member = world.block_on(&process, async move {
+        assert!(is_unknown(member.commit_with([RESULTS], "result").await));
+        member
+    });
+    world.clear_filter();
+    run(&mut world, &process, async move |client| {
+        member.leave().await;
+        assert_eq!(read_all(&client, RESULTS).await.0, ["result"]);
+        assert!(is_unknown(member.commit_with([RESULTS], "result").await), "a stored commit was denied");
+    });
+}

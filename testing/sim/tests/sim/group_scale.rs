@@ -52,7 +52,10 @@ impl Factory {
                 .await
                 .unwrap();
             workers.borrow_mut().insert(member.id().to_string(), id);
+            let mut failures = 0;
             while let Some(order) = member.next().await {
+                failures = if order.is_ok() { 0 } else { failures + 1 };
+                assert!(failures < 100, "the member gives only errors: {order:?}");
                 let outcome = match &order {
                     Ok(order) => member.commit_with([RESULTS], order.data.clone()).await,
                     Err(error) => Err(error.clone()),
@@ -154,5 +157,24 @@ fn a_large_group_does_each_entry_once_while_its_leaders_and_members_fail_and_it_
     factory.trade(5);
     factory.world.run_for(Duration::from_secs(8));
     assert_eq!(factory.describe().members, []);
+    factory.assert_each_is_done_once_in_order();
+}
+
+/// BUG-3024. Members that have passed over the log must open it again, which takes a request once it has a remote record.
+#[test]
+fn a_large_group_goes_on_after_an_outage_that_outlasts_its_clients_timeout() {
+    let mut factory = Factory::open(2, 14);
+    factory.trade(2);
+    factory.hire(WEST);
+    factory.world.run_for(Duration::from_secs(4));
+    let outage = factory.world.shape().client.timeout + Duration::from_secs(5);
+    let nodes = factory.world.nodes_of(EAST);
+    nodes.iter().for_each(|node| factory.world.crash(*node));
+    factory.world.clients_of(WEST).into_iter().for_each(|client| factory.world.kill_client(client));
+    factory.world.run_for(outage);
+    nodes.iter().for_each(|node| factory.world.start(*node));
+    factory.world.run_for(Duration::from_secs(10));
+    factory.trade(2);
+    factory.assert_is_shared_by(14);
     factory.assert_each_is_done_once_in_order();
 }

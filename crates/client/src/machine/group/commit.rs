@@ -43,6 +43,7 @@ impl MemberCore {
             let is_repeat = result.is_none() || result == self.result;
             return if is_repeat { Ok(()) } else { Err(GroupError::NothingToCommit) };
         }
+        self.check_last_outcome_is_known()?;
         self.check_alive()?;
         match &mut self.work {
             Delivered::Lost { why, is_reported } => {
@@ -63,6 +64,16 @@ impl MemberCore {
         }
         self.result = result;
         Ok(())
+    }
+
+    /// Until the next entry, a commit is a repeat of the last. No other error may then hide that it may be stored.
+    pub fn check_last_outcome_is_known(&self) -> Result<(), GroupError> {
+        match &self.work {
+            Delivered::Lost { why: why @ GroupError::Append(AppendError::Unknown(_)), .. } => {
+                Err(why.clone())
+            }
+            _ => Ok(()),
+        }
     }
 
     fn prepare_commit(&self, result: &CommitResult) -> PendingCommit {

@@ -6,7 +6,7 @@ use sennit_wire::Time;
 
 use super::home::{Claim, Home};
 use super::log::{GroupEvent, GroupState, MAX_MEMBERS, MemberId, RECORDS_PER_POLL};
-use super::{Delivered, Input, MemberCore, SESSION_TIMEOUT};
+use super::{Delivered, HEARTBEAT_INTERVAL, Input, MemberCore, SESSION_TIMEOUT};
 use crate::machine::{ClientCore, Start};
 use crate::{GroupError, Topic};
 
@@ -18,8 +18,14 @@ impl MemberCore {
         waker: &Waker,
     ) -> Result<(), GroupError> {
         for _ in 0..RECORDS_PER_POLL {
-            let Poll::Ready(event) = self.log.poll_event(client, now, waker) else { return Ok(()) };
-            self.handle_event(client, now, event?)?;
+            match client.in_background(|client| self.log.poll_event(client, now, waker)) {
+                Poll::Pending => return Ok(()),
+                Poll::Ready(Err(error)) if error.is_retryable() && self.keeps_trying() => {
+                    client.ctx(self.mailbox, now).wake_at(now + HEARTBEAT_INTERVAL);
+                    return Ok(());
+                }
+                Poll::Ready(event) => self.handle_event(client, now, event?)?,
+            }
         }
         waker.wake_by_ref();
         Ok(())

@@ -22,7 +22,7 @@ use crate::{AppendError, GroupError, Topic};
 
 impl MemberCore {
     pub(super) fn finish_write(&mut self, waker: &Waker) -> Result<(), GroupError> {
-        let keeps_trying = matches!(self.state, MemberState::Active) && self.has_joined;
+        let keeps_trying = self.keeps_trying();
         let Some(write) = &mut self.write else { return Ok(()) };
         if let AppendState::Sent(pending) = &mut write.append {
             let Poll::Ready(outcome) = poll_append(pending, waker) else { return Ok(()) };

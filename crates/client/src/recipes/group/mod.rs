@@ -198,7 +198,11 @@ impl Member {
                 Ok(()) => driver.client.localize(&mut sets).await,
                 failed => failed,
             };
-            looked_up.inspect_err(|_| driver.with(|member, client, _, _| member.rewind(client)))?;
+            if let Err(error) = looked_up {
+                driver.with(|member, client, _, _| member.rewind(client));
+                driver.machine.lock().check_last_outcome_is_known()?;
+                return Err(error.into());
+            }
             std::mem::forget(unsent);
             driver.with(|member, client, _, _| member.begin_commit(client, Some((sets, &result))))?;
             let stamp = driver.wait(&driver.tasks.application, machine::MemberCore::poll_commit).await?;
