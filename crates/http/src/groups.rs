@@ -23,7 +23,7 @@ use sennit_gateway::{Fingerprint, Holder, Permit};
 use sennit_wire::{Ranges, union};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::append;
@@ -52,13 +52,39 @@ type MemberKey = (Fingerprint, String, String);
 
 /// The pool of readers bounds how many there are.
 #[derive(Default)]
-pub struct Members(parking_lot::Mutex<BTreeMap<MemberKey, Arc<Mutex<Hosted>>>>);
+pub struct Members(parking_lot::Mutex<BTreeMap<MemberKey, Arc<Slot>>>);
+
+struct Slot {
+    hosted: Mutex<Hosted>,
+    usage: parking_lot::Mutex<Usage>,
+}
+
+struct Usage {
+    requests: usize,
+    last_ended: Instant,
+}
+
+impl Slot {
+    fn is_idle_for(&self, time: Duration) -> bool {
+        let usage = self.usage.lock();
+        usage.requests == 0 && usage.last_ended.elapsed() >= time
+    }
+}
+
+/// Keeps a member from counting as idle, from a request's arrival until it ends in any way.
+struct InUse(Arc<Slot>);
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        let mut usage = self.0.usage.lock();
+        *usage = Usage { requests: usage.requests - 1, last_ended: Instant::now() };
+    }
+}
 
 struct Hosted {
     member: Member,
     /// The member's own. It has seen all that the member has read and committed.
     session: Session,
-    used_at: Instant,
     /// The number of the last read. Only that one can be committed.
     batch: u64,
     committed: Option<Committed>,
@@ -222,21 +248,15 @@ pub async fn join(
         _ = &mut evicted => return Err(Problem::crowded()),
     };
     let (id, standing_by) = (member.id().to_string(), standing_by(&member));
-    let hosted = Arc::new(Mutex::new(Hosted {
-        member,
-        session,
-        used_at: Instant::now(),
-        batch: 0,
-        committed: None,
-        _permit,
-    }));
+    let slot = Arc::new(Slot {
+        hosted: Mutex::new(Hosted { member, session, batch: 0, committed: None, _permit }),
+        usage: Usage { requests: 0, last_ended: Instant::now() }.into(),
+    });
     let (key, state) = ((caller.authorization().fingerprint, name, id.clone()), caller.state);
-    state.members.0.lock().insert(key.clone(), hosted.clone());
-    let hosted = Arc::downgrade(&hosted);
+    state.members.0.lock().insert(key.clone(), slot.clone());
+    let slot = Arc::downgrade(&slot);
     tokio::spawn(async move {
-        let is_in_use =
-            |hosted: Arc<Mutex<Hosted>>| hosted.try_lock().map_or(true, |it| it.used_at.elapsed() < max_idle);
-        while hosted.upgrade().is_some_and(is_in_use) && state.host.is_valid(&key.0) {
+        while slot.upgrade().is_some_and(|slot| !slot.is_idle_for(max_idle)) && state.host.is_valid(&key.0) {
             if timeout(GROUP_IDLE_CHECK_INTERVAL, &mut evicted).await.is_ok() {
                 break;
             }
@@ -256,7 +276,8 @@ pub async fn read(
     if !(1..=MAX_BATCH_ENTRIES).contains(&limit) {
         return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_BATCH_ENTRIES}")));
     }
-    let (mut hosted, client) = (find(&caller, name).await?, caller.client().await?);
+    let in_use = find(&caller, name)?;
+    let (mut hosted, client) = (in_use.0.hosted.lock().await, caller.client().await?);
     (hosted.batch, hosted.committed) = (hosted.batch + 1, None);
     hosted.member.rewind();
     let entries = match timeout(GROUP_READ_TIMEOUT, hosted.member.next_batch(limit)).await {
@@ -277,7 +298,6 @@ pub async fn read(
         json!({ "batch": hosted.batch, "entries": entries, "context": context, "standing_by": standing_by })
             .to_string()
             .into_bytes();
-    hosted.used_at = Instant::now();
     Ok(([(CONTENT_TYPE, "application/json")], read::page_body(json, memory)))
 }
 
@@ -290,6 +310,8 @@ pub async fn commit(
     body: Body,
 ) -> Result<Json<Value>, Problem> {
     let Query(CommitRequest { batch, shards, topic, key, context, repeated }) = parameters?;
+    // A member that is missing is reported only after any mistake in the request.
+    let in_use = find(&caller, name);
     let [entry_headers] = repeated.sort(["header"], "batch, shards, topic, key, context")?;
     let metadata = parse_metadata(key, &entry_headers, &headers)?;
     let shards = match (shards, topic) {
@@ -308,7 +330,8 @@ pub async fn commit(
     });
     // Any wait for the context is over before the member is locked.
     let seen = caller.session(context.as_deref()).await?.context();
-    let mut hosted = find(&caller, name).await?;
+    let in_use = in_use?;
+    let mut hosted = in_use.0.hosted.lock().await;
     if batch != hosted.batch {
         return Err(Problem::new(
             StatusCode::CONFLICT,
@@ -329,7 +352,6 @@ pub async fn commit(
         }
         None => hosted.member.commit().await.map(|()| json!({})),
     };
-    hosted.used_at = Instant::now();
     let mut answer = outcome?;
     answer["context"] = hosted.session.context().to_string().into();
     hosted.committed = Some(Committed { result, answer: answer.clone() });
@@ -338,20 +360,17 @@ pub async fn commit(
 
 pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Result<Json<Value>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
-    let hosted = caller.state.members.0.lock().remove(&(caller.authorization().fingerprint, group, id));
-    hosted.ok_or_else(unknown_member)?.lock().await.member.leave().await;
+    let slot = caller.state.members.0.lock().remove(&(caller.authorization().fingerprint, group, id));
+    slot.ok_or_else(unknown_member)?.hosted.lock().await.member.leave().await;
     Ok(Json(json!({})))
 }
 
-async fn find(
-    caller: &HttpCaller,
-    name: GroupPath<(String, String)>,
-) -> Result<OwnedMutexGuard<Hosted>, Problem> {
+fn find(caller: &HttpCaller, name: GroupPath<(String, String)>) -> Result<InUse, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
-    let hosted = caller.state.members.0.lock().get(&(caller.authorization().fingerprint, group, id)).cloned();
-    let mut hosted = hosted.ok_or_else(unknown_member)?.lock_owned().await;
-    hosted.used_at = Instant::now();
-    Ok(hosted)
+    let slot = caller.state.members.0.lock().get(&(caller.authorization().fingerprint, group, id)).cloned();
+    let slot = slot.ok_or_else(unknown_member)?;
+    slot.usage.lock().requests += 1;
+    Ok(InUse(slot))
 }
 
 fn unknown_member() -> Problem {

@@ -125,6 +125,23 @@ async fn a_member_that_gives_way_to_another_token_leaves_its_group() {
     eventually(async || success(admin.get("/v1/groups/billing")).await["members"][0].is_null()).await;
 }
 
+/// BUG-3026. The second member was used later than the first, so its leaving shows that the first has waited long enough.
+#[tokio::test]
+async fn a_member_is_not_idle_while_its_commit_waits() {
+    let (fixture, token) = node_and_hog("all", "all").await;
+    let port = Port::of(&fixture, "east-1", &token);
+    success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    let join =
+        |group| success(port.request(Method::POST, &format!("/v1/groups/{group}/members?topic=orders")));
+    let member = join("billing").await["member"].as_str().unwrap().to_owned();
+    let request = format!("POST /v1/groups/billing/members/{member}/commit?batch=7&shards=0");
+    let mut commit = Raw::http(&fixture, &token, &request, 1).await;
+    join("idle").await;
+    eventually(async || success(port.get("/v1/groups/idle")).await["members"][0].is_null()).await;
+    commit.write(b"x").await;
+    assert_eq!(commit.status().await, 409, "the member should be there, and know of no such batch");
+}
+
 #[tokio::test]
 async fn grants_are_checked_before_a_body_is_read() {
     let (fixture, hog) = node_and_hog("1", "all").await;
