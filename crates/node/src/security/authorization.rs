@@ -101,7 +101,7 @@ impl Permissions<'_> {
     fn may_create(&self, topic: &NewTopic) -> bool {
         let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
         let Grants { append, read, trim, admin } = &self.0.grants;
-        let may_read = topic.group_topics.iter().all(|it| read.contains(it.shard(0)));
+        let may_read = topic.group_topics.iter().all(|it| read.contains_topic(*it));
         let is_granted = |topic| append.contains_topic(topic) && (!deletes || trim.contains_topic(topic));
         *admin || may_read && TopicId::of(&topic.name).is_ok_and(is_granted)
     }
@@ -123,11 +123,11 @@ impl Permissions<'_> {
         }
     }
 
-    /// A consumer group holds back trims behind snapshots of its topics, so only a reader of a topic may give it one.
+    /// A consumer group holds back trims behind snapshots of its topics, so only a reader of a whole topic may give it one.
     fn may_plan(&self, body: &Body) -> bool {
         let granted = &self.0.grants.read;
         let is_allowed = |shards: &[Shard], payload: &[u8]| {
-            planned_topics(shards, payload).iter().flatten().all(|topic| granted.contains(topic.shard(0)))
+            planned_topics(shards, payload).iter().flatten().all(|topic| granted.contains_topic(*topic))
         };
         match body {
             _ if granted.is_all() => true,

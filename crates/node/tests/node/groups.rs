@@ -92,3 +92,16 @@ async fn a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot() {
     let outcome = session.trim_behind_snapshot("ledger", [&payments]).await;
     assert!(outcome.is_ok(), "a group that reads another topic stopped the trim: {outcome:?}");
 }
+
+/// BUG-3136.
+#[tokio::test]
+async fn a_token_that_may_read_only_part_of_a_topic_leaves_no_group_on_it() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let partial = fixture.add_token("partial", "_group.mine", "_group.mine,orders/0");
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    let orders = admin.create_topic("orders", 2).await.unwrap();
+    let session = fixture.client("east", &partial).await.session();
+    assert!(session.join_group("mine", &orders, Default::default()).await.is_err());
+    assert_eq!(admin.group_names().await.unwrap(), [""; 0]);
+}
