@@ -8,6 +8,6 @@
 
 **The fix.** The catalogue keeps the group's generation, and whether that has begun. A deletion, a reset and the first join after a deletion each raise it. A join does so before it returns, so no work is done in a group that counts as deleted.
 
-**The cost.** Two more bytes in each topic's definition, and one more request for each of those calls.
+**The cost.** A few more bytes in the definition of the group's topic, and one more request for each of those calls.
 
 **The test.** `a_group_stays_deleted_after_its_deletion_has_expired_and_only_until_it_is_created_again`.

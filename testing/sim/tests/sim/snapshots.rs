@@ -675,7 +675,9 @@ fn open_bug_a_trim_on_a_full_disk_goes_to_the_earlier_floor_beside_another_regio
 }
 
 fn assert_earlier_floor_is_used((mut world, processes): (World, Vec<Process>)) {
-    fill_east(&mut world, Some(0));
+    // A write that meets the full disk frees the ballast, which is plenty of room on so small a disk.
+    (0..2).for_each(|_| fill_east(&mut world, Some(0)));
+    assert!(world.nodes_of(EAST).iter().all(|node| world.server(*node).unwrap().store().report().full));
     let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
     assert!(matches!(trimmed, Err(SnapshotError::Append(_))), "{trimmed:?}");
     fill_east(&mut world, None);
