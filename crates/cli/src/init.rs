@@ -102,12 +102,23 @@ impl Restore {
         for lost in &restored.losses {
             println!("  the bucket has lost {lost}");
         }
-        for shard in &restored.undone_trims {
+        let rewound = &restored.rewound;
+        for topic in &rewound.undone_topics {
+            println!("  topic {topic} was created, changed or deleted after that point, and that is undone");
+        }
+        for shard in &rewound.undone_trims {
             println!("  shard {shard} has entries again that the old cluster had trimmed");
         }
         for shard in &restored.overtaken {
             println!(
-                "  shard {shard} lacks entries that were trimmed after that point, before they were uploaded"
+                "  shard {shard} lacks entries that were trimmed after that point, and that the bucket does not have"
+            );
+        }
+        if rewound.is_undated || !rewound.lacking.is_empty() {
+            let cause = if rewound.is_undated { "is from release 0.5 or earlier" } else { "has lost files" };
+            eprintln!(
+                "This backup {cause}, so it does not say when topics, retention and trims were changed. Those may be \
+                 as of another time than that point. Check any topic that was deleted or given a shorter retention."
             );
         }
         let settings = SettingsStatus::new(&restored.settings, "{region}");

@@ -48,7 +48,7 @@ mod writer;
 pub use archive::{
     Archive, ArchiveReader, Bucket, BucketDone, BucketJob, Expectation, FileIdentity, Lost, MAX_OBJECT_BYTES,
     Marker, MemoryBucket, NAMES_PER_PAGE, Object, Publication, RegionFolder, Standing, Swept, Unlisted,
-    Upload, Verified, claim, read_cutoffs, read_manifest, upload,
+    Upload, Verified, claim, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
 pub use error::{Failure, OpenError};

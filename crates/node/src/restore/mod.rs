@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
-use sennit_protocol::restore::{Backup, Restore, RestoredStream};
+use sennit_protocol::restore::{Backup, Restore, RestoredStream, Rewound};
 use sennit_storage::{Bucket, FileDisk, Identity, Lost, RegionFolder, read_manifest};
 use sennit_wire::{Cluster, Epoch, Lane, Layout, Origin, Region, RegionSettings, Shard, Stream};
 
@@ -62,10 +62,10 @@ pub struct Restored {
     pub settings: RegionSettings,
     /// One for each region.
     pub point: Vec<RegionPoint>,
-    /// The shards that lack entries from before that point, because a later trim took them before they were uploaded.
+    /// The shards that lack entries from before that point, because a later trim or retention took them for good.
     pub overtaken: BTreeSet<Shard>,
-    /// The shards that have entries again which the old cluster had trimmed.
-    pub undone_trims: BTreeSet<Shard>,
+    /// What the old cluster had done after that point, besides appends.
+    pub rewound: Rewound,
     /// What the bucket had lost. It is empty unless that was accepted, for this restore or in the old cluster.
     pub losses: Vec<String>,
 }
@@ -161,9 +161,9 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         })
     });
     let losses = Vec::from_iter(losses.into_iter().chain(accepted));
-    let (undone_trims, losses) = (plan.undone_trims().clone(), describe(&losses, plan.backup()));
+    let (rewound, losses) = (plan.rewound().clone(), describe(&losses, plan.backup()));
     Ok(Restored {
-        undone_trims,
+        rewound,
         losses,
         source: region_of(plan.backup()).into(),
         settings,

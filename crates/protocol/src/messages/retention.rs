@@ -72,6 +72,8 @@ pub(crate) struct Horizons {
     pub topics: Option<TopicHorizons>,
     /// The epoch lane's newest committed record. The policy that they follow from is the one in force there.
     pub as_of: Position,
+    /// The last epoch in which any of that policy was shortened.
+    pub shortened_in: Epoch,
     /// When the lane sent the last [`Usage`] that came before them. Their lease counts from then.
     pub asked: HeadTime,
     /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention meanwhile.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
-    Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, ProducerBatch,
-    Receipt, Record, RegionSettings, RegionUuid, Stamp, TopicId, Wire,
+    Anchor, Append, Decoder, Epoch, Index, Lane, Malformed, Numbering, Origin, Position, Principal,
+    ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Stamp, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -25,6 +25,7 @@ use super::seen_commits::SeenCommits;
 use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
 use super::totals::{Tally, Totals};
+use super::undo::{UndoChange, UndoLog};
 use crate::config::Tuning;
 
 /// The same on every replica at the same record. Checkpoints and catch-ups carry all of it but the
@@ -83,6 +84,8 @@ pub(crate) struct LaneState {
     /// The first and last record that the present round of each stream's scrub has yet to read from the bucket.
     #[wire(since = 6)]
     pub unscrubbed: BTreeMap<Origin, Option<(Index, Index)>>,
+    #[wire(since = 7)]
+    pub undo: UndoLog,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -137,6 +140,8 @@ pub(crate) enum Change {
     Swept(Box<Swept>),
     #[wire(tag = 81)]
     Unscrubbed(Origin, Option<(Index, Index)>),
+    #[wire(tag = 82, since = 7)]
+    Undo(UndoChange),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -206,11 +211,13 @@ impl LaneState {
         self.generation_history.extend(record.position());
         self.entry_times.record(record.stream_state());
         for change in Change::all_in(record) {
-            match change? {
+            let change = change?;
+            self.remember_for_undo(&change);
+            match change {
                 Change::FollowsFurther(lane, count) => self.commits.raise_by(lane, count),
                 Change::Agreements(batch) => self.agreements.push(record, batch)?,
-                Change::Retention(change) if change.is_explicit_trim() => {
-                    self.retention.explicit_epoch = record.stream_state().newest_entry;
+                Change::Retention(change) if change.is_explicit_trim() && self.undo.date == Epoch(0) => {
+                    self.retention.undated_trim = record.stream_state().newest_entry;
                     self.retention.apply(*change);
                 }
                 Change::Catalogue(change) => {
@@ -263,6 +270,7 @@ impl LaneState {
                 self.settings = *settings;
             }
             Change::RivalTopic(_) | Change::OutlineSum(_) => {}
+            Change::Undo(change) => self.apply_to_undo(change),
             Change::Swept(swept) => self.swept = *swept,
             Change::ShardCount(topic, shards) => {
                 self.deleted_shards += self.shard_counts.raise(topic, ShardCount(shards))

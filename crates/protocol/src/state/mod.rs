@@ -33,6 +33,7 @@ mod seen_commits;
 mod successions;
 mod tags;
 mod totals;
+mod undo;
 
 pub(crate) use self::admissions::{Admission, Admissions, KEPT_ADMISSIONS, Sources};
 pub(crate) use self::agreements::{
@@ -61,3 +62,4 @@ pub(crate) use self::seen_commits::SeenCommits;
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
 pub(crate) use self::totals::{ShardTotal, Tallied, Tally, Totals};
+pub(crate) use self::undo::{CutoffsByTopic, Undo, UndoChange, UndoMark, UndoSteps};

@@ -20,8 +20,8 @@ pub(crate) struct RetentionState {
     pub trims: BTreeMap<Origin, TrimPoint>,
     pub ages: Ages,
     pub cutoffs: BTreeMap<Origin, Cutoffs>,
-    /// O5: the epoch of the last explicit trim, which counts as an entry.
-    pub explicit_epoch: Epoch,
+    /// O5: the epoch of the last explicit trim that an older release logged, and so left out of the undo log.
+    pub undated_trim: Epoch,
     /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
     pub topic_ages: BTreeMap<u64, Ages>,
     /// Read it through [`Self::is_suspended()`], which also knows its older form.

@@ -8,7 +8,7 @@
 //! REGION-UUID/LANE/manifests/GENERATION-INDEX     what a restore starts from
 //! REGION-UUID/LANE/reserve                        in a folder: holds room for the next manifest
 //! REGION-UUID/LANE/knock                          asks any head that is running to write a manifest
-//! REGION-UUID/LANE/cutoffs/EPOCH-GENERATION-INDEX the lane's explicit trims, as of that epoch
+//! REGION-UUID/LANE/cutoffs/EPOCH-GENERATION-INDEX the lane's explicit trims as of that epoch, and its undo log since the last
 //! ```
 //!
 //! A stream gains thousands of objects a day, so nobody keeps a list of them. They form a Fenwick tree: object `n`
@@ -46,7 +46,9 @@ pub use self::job::{BucketDone, BucketJob};
 pub use self::marker::{Marker, claim};
 pub use self::reader::{ArchiveReader, Lost, Unlisted, Verified};
 pub use self::standing::{Expectation, Standing, Swept};
-pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
+pub use self::writer::{
+    MAX_OBJECT_BYTES, Publication, read_cutoffs, read_cutoffs_after, read_manifest, upload,
+};
 use crate::format::pack::Section;
 use crate::{RangeSet, Trim};
 

@@ -136,7 +136,7 @@ pub struct Publication {
     /// Random. Each file has a name of its own, so that a deposed head's cannot replace a newer one.
     pub id: u64,
     pub manifest: Rope,
-    /// The lane's explicit trims if they have changed, and the epoch of the last.
+    /// The lane's file of cutoffs if that has changed, and the epoch of its last change.
     pub cutoffs: Option<(Epoch, Rope)>,
     /// Retention has taken this epoch, so no restore can go back before it.
     pub expired: Epoch,
@@ -257,7 +257,7 @@ pub fn read_manifest(bucket: &dyn Bucket, folder: RegionFolder, lane: Lane) -> i
     read_newest(bucket, &folder.of_manifests(lane), "~")
 }
 
-/// The lane's explicit trims, without any that came after this epoch, nor any whose files are lost.
+/// The lane's last file of cutoffs that is not lost, and has nothing from after this epoch.
 pub fn read_cutoffs(
     bucket: &dyn Bucket,
     folder: RegionFolder,
@@ -265,6 +265,19 @@ pub fn read_cutoffs(
     through: Epoch,
 ) -> io::Result<Option<Bytes>> {
     unless_lost(read_newest(bucket, &folder.of_cutoffs(lane), &sortable(through.0 + 1))).map(Option::flatten)
+}
+
+/// The lane's later files of cutoffs, newest first, but for any that are lost.
+pub fn read_cutoffs_after(
+    bucket: &dyn Bucket,
+    folder: RegionFolder,
+    lane: Lane,
+    after: Epoch,
+) -> io::Result<impl Iterator<Item = io::Result<Bytes>>> {
+    let folder = folder.of_cutoffs(lane);
+    let names = bucket.list_after(&folder, &sortable(after.0 + 1), "~")?;
+    let read = move |name| Ok(unless_lost(bucket.get(&format!("{folder}/{name}"), None))?.and_then(checked));
+    Ok(names.into_iter().rev().map(read).filter_map(Result::transpose))
 }
 
 fn read_newest(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<Option<Bytes>> {

@@ -355,7 +355,7 @@ fn a_restore_brings_back_no_trimmed_entry_in_silence() {
         let restored = world.restore_cluster(&backup, EAST).unwrap();
         await_uploads(&mut world);
         assert_eq!(read_what_is_left(&mut world, 1).0 == [kept], is_whole);
-        assert_eq!(restored.restore.undone_trims().is_empty(), is_whole);
+        assert_eq!(restored.restore.rewound().undone_trims.is_empty(), is_whole);
     }
 }
 

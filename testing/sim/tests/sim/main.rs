@@ -53,6 +53,7 @@ mod pacing;
 mod places_in_raises;
 mod planned_moves;
 mod reader_costs;
+mod restored_point;
 mod restored_regions;
 mod restores;
 mod retention_changes;

@@ -628,7 +628,7 @@ fn a_count_rises_only_to_a_multiple_and_services_still_start() {
     });
 }
 
-/// Only the epoch lane has uploaded the raise, and the west never heard of it.
+/// The backup has the beginning of the raise but not its end, and the west never heard of it.
 #[test]
 fn a_raise_that_a_restore_has_in_part_is_finished_in_every_region() {
     let (mut shape, second) = (Shape::plain(2), Duration::from_secs(1));
@@ -637,8 +637,10 @@ fn a_raise_that_a_restore_has_in_part_is_finished_in_every_region() {
     work.run_in(EAST, async |session| session.client().create_topic("orders", 2).await.unwrap());
     work.world.run_for(4 * second);
     work.world.isolate(WEST);
-    work.hold_uploads(Lane(0));
-    work.run_in(EAST, async |session| session.client().resize_topic("orders", 12).await.unwrap());
+    work.world.drop_messages(|it| matches!(it.to_head(), Some((_, HeadMessage::Progress(Lane(1), ..)))));
+    let process = work.world.new_process(EAST);
+    let client = process.client().clone();
+    work.world.spawn(&process, async move { assert!(client.resize_topic("orders", 12).await.is_err()) });
     work.world.run_for(4 * second);
     work.world.mend_all();
     work.restore(EAST);

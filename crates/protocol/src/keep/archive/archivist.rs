@@ -5,7 +5,7 @@
 //!
 //! O8: it does none of this unless the region's logs [account for](super::surveyor) the bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -23,11 +23,11 @@ use super::marker::is_marker_shared;
 use super::spot_check::SpotCheck;
 use super::surveyor::{Surveyor, expectation};
 use super::witness::{Poll, PollResult};
-use super::{LaneManifest, losses, send};
+use super::{CutoffsFile, LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, UploadProgress, UploadRequest};
-use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
+use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState, RegionUuids, UndoChange, UndoMark};
 use crate::timeouts::{
     MANIFEST_REWRITE_INTERVAL, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
     UPLOAD_SILENCE_TIMEOUT,
@@ -115,6 +115,8 @@ struct Published {
     name: String,
     manifest: Rope,
     cutoffs: ExplicitCutoffs,
+    undo_end: UndoMark,
+    regions: Regions,
     settings_revision: u64,
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
@@ -122,6 +124,21 @@ struct Published {
     swept: Swept,
     ends_knock: bool,
     began: Time,
+}
+
+/// What a manifest says of the cluster's regions. That is in no lane's log, so no upload follows a change of it.
+#[derive(Default, PartialEq)]
+struct Regions {
+    count: usize,
+    uuids: RegionUuids,
+    retired: BTreeSet<Origin>,
+}
+
+impl Regions {
+    fn now(ctx: &NodeContext) -> Self {
+        let count = ctx.setup.cluster.regions.len();
+        Self { count, uuids: ctx.map.region_uuids, retired: ctx.map.retired.clone() }
+    }
 }
 
 impl Archivist {
@@ -161,7 +178,8 @@ impl Archivist {
                 .or((is_waiting(ctx, stream, &covered) || losses::may_get_back(ctx, stream))
                     .then_some(ctx.now))
         };
-        self.streams.values().map(since).chain(self.publisher.waiting_since).flatten().min()
+        let regions = (self.publisher.published.regions != Regions::now(ctx)).then_some(ctx.now);
+        self.streams.values().map(since).chain(self.publisher.waiting_since).chain([regions]).flatten().min()
     }
 
     pub fn tick(
@@ -210,6 +228,8 @@ impl Archivist {
             manifest => manifest == Manifest::EndKnock,
         };
         self.publisher.commit_swept(ctx, builder);
+        self.publisher.forget_published_steps(ctx, builder);
+        self.publisher.follow_regions(ctx);
         self.publisher.check_if_due(ctx, log.lane);
         // O8: a copy of an idle region's disks would account for the bucket for ever, if its manifests never moved on.
         let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
@@ -487,10 +507,13 @@ fn fills_an_object(ctx: &NodeContext, stream: Stream, covered: &StreamState) -> 
 }
 
 impl Publisher {
-    /// A stream's trim in the newest manifest, whether or not that has been written yet.
+    /// The newest manifest, whether or not that has been written yet.
+    fn newest(&self) -> &Published {
+        self.running.as_ref().map_or(&self.published, |(_, published)| published)
+    }
+
     fn trimmed(&self, origin: Origin) -> Index {
-        let newest = self.running.as_ref().map_or(&self.published, |(_, published)| published);
-        newest.trimmed.get(&origin).map_or(0, |(trim, _)| *trim)
+        self.newest().trimmed.get(&origin).map_or(0, |(trim, _)| *trim)
     }
 
     /// The bucket may be empty, so all is to be written again.
@@ -502,6 +525,19 @@ impl Publisher {
     fn commit_swept(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
         let Some((swept, _)) = self.swept.take_if(|(_, due)| ctx.now >= *due) else { return };
         builder.change(ctx, Change::Swept(Box::new(swept)));
+    }
+
+    fn forget_published_steps(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        let published = self.published.undo_end.count;
+        if published > builder.state.undo.recent.start.count {
+            builder.change(ctx, Change::Undo(UndoChange::Forget(published)));
+        }
+    }
+
+    fn follow_regions(&mut self, ctx: &NodeContext) {
+        if self.newest().regions != Regions::now(ctx) {
+            self.waiting_since[0].get_or_insert(ctx.now);
+        }
     }
 
     fn check_if_due(&mut self, ctx: &mut NodeContext, lane: Lane) {
@@ -553,13 +589,17 @@ impl Publisher {
         let news = trimmed.iter().filter(|(origin, it)| self.published.trimmed.get(origin) != Some(it));
         let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
         let (tip, settings_revision) = (*ctx.tip(lane), log.state.settings.revision);
+        let undo_end = log.state.undo.recent.end();
+        let has_news = cutoffs != self.published.cutoffs || undo_end != self.published.undo_end;
         let publication = Publication {
             expected: expectation(ctx, log),
             as_of: tip.position,
             id: ctx.random.u64(..),
             manifest: manifest.clone(),
-            cutoffs: (cutoffs != self.published.cutoffs).then(|| {
-                (log.state.retention.explicit_epoch, cutoffs.to_versioned_rope(ctx.store.version()))
+            cutoffs: has_news.then(|| {
+                let file = CutoffsFile { cutoffs: cutoffs.clone(), undo: log.state.undo.recent.clone() };
+                let epoch = undo_end.newest.max(log.state.retention.undated_trim);
+                (epoch, file.to_versioned_rope(ctx.store.version()))
             }),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
@@ -584,6 +624,8 @@ impl Publisher {
                 name,
                 manifest,
                 cutoffs,
+                undo_end,
+                regions: Regions::now(ctx),
                 settings_revision,
                 trimmed,
                 swept,

@@ -19,6 +19,7 @@ mod losses;
 mod marker;
 pub mod restore;
 mod restored_totals;
+mod rewind;
 mod scrub_pace;
 mod scrubber;
 mod spot_check;
@@ -32,8 +33,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
-    BucketMismatch, BucketReport, ClusterId, Damage, Index, Lane, Layout, NodeId, Origin, RegionSettings,
-    Stamp, Stream, Time, Wire,
+    BucketMismatch, BucketReport, ClusterId, Damage, Epoch, Index, Lane, Layout, NodeId, Origin,
+    RegionSettings, Stamp, Stream, Time, Wire,
 };
 
 use self::access::AccessMonitor;
@@ -49,13 +50,17 @@ use crate::lane::log::RecordBuilder;
 use crate::lane::replica::Replica;
 use crate::messages::{ArchiveMessage, BucketAccess, Message};
 use crate::state::{
-    Archives, Catalogue, Change, LaneState, NameOwners, Placement, RegionUuids, RestorePoints,
-    RetentionState, Totals,
+    Archives, Catalogue, Change, CutoffsByTopic, ExplicitCutoffs, LaneState, NameOwners, Placement,
+    RegionUuids, RestorePoints, RetentionState, Totals, UndoChange, UndoMark, UndoSteps,
 };
 use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
 
 /// Of a stream's ranges of lost records, its lane's state has this many at most.
 const MAX_COMMITTED_LOSSES: usize = 64;
+
+/// The most that a lane's undo log may [weigh](UndoSteps::weight), if its bucket takes none of it or if it has no bucket.
+const MAX_UNDO_WEIGHT: usize = 1 << 18;
+const MAX_UNDO_WEIGHT_WITHOUT_BUCKET: usize = 1 << 8;
 
 /// All that a restore needs to know of one lane, besides its objects.
 #[derive(Clone, Debug, Wire)]
@@ -76,6 +81,22 @@ pub(crate) struct LaneManifest {
     /// None in a manifest from before names had owners.
     #[wire(since = 6)]
     name_owners: Option<NameOwners>,
+    /// Where the lane's undo log ends. Its steps are in the [`CutoffsFile`]s. None in a manifest from before there was one.
+    #[wire(since = 7)]
+    undo_end: Option<UndoMark>,
+    #[wire(since = 7)]
+    shortened_in: Epoch,
+    #[wire(since = 7)]
+    before_deletion: CutoffsByTopic,
+}
+
+/// What a restore needs in order to go back from a manifest to its cut. Later files do not replace it.
+#[derive(Wire)]
+struct CutoffsFile {
+    cutoffs: ExplicitCutoffs,
+    /// They go back at least to the end of those in the file before.
+    #[wire(since = 7)]
+    undo: UndoSteps,
 }
 
 impl LaneManifest {
@@ -93,6 +114,9 @@ impl LaneManifest {
             settings: state.settings.clone(),
             restore_points: state.restore_points.clone(),
             totals: state.totals.clone(),
+            undo_end: Some(state.undo.recent.end()),
+            shortened_in: state.undo.shortened_in,
+            before_deletion: state.undo.before_deletion.clone(),
         }
     }
 }
@@ -200,6 +224,9 @@ impl Archiver {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
+        if ctx.is_period_start(EVICT_INTERVAL) {
+            replicas.iter_mut().for_each(|replica| bound_undo_log(ctx, replica));
+        }
         if !ctx.store.options().has_bucket {
             *self = Self::default();
             (ctx.known.ranges.own_verdicts, ctx.known.ranges.verdicts, ctx.known.ranges.sought) =
@@ -308,6 +335,16 @@ fn streams(ctx: &NodeContext) -> impl Iterator<Item = Stream> + use<> {
 /// How many this node has found the bucket to have lost.
 fn lost_records(ctx: &NodeContext) -> u64 {
     streams(ctx).flat_map(|stream| ctx.store.lost_in_bucket(stream)).map(|it| it.end() + 1 - it.start()).sum()
+}
+
+/// A restore then refuses to go back over those steps, which it needs only until the uploads have caught up.
+fn bound_undo_log(ctx: &NodeContext, replica: &mut Replica) {
+    let Some(builder) = replica.head().and_then(|(head, _)| head.builder_if_active(ctx)) else { return };
+    let limit = if ctx.store.options().has_bucket { MAX_UNDO_WEIGHT } else { MAX_UNDO_WEIGHT_WITHOUT_BUCKET };
+    let steps = &builder.state.undo.recent;
+    if steps.weight() > limit {
+        builder.change(ctx, Change::Undo(UndoChange::Forget(steps.end().count)));
+    }
 }
 
 /// O6: a loss that only a node's memory knew of would be forgotten in a power cut.

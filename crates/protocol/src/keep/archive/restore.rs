@@ -7,7 +7,7 @@
 //!
 //! Lanes upload at their own pace, so their archives end at different epochs. The *cut* is the newest epoch of each
 //! origin such that every lane has closed it, and none links beyond the cut. An atomic entry has one stamp in all its
-//! lanes, so it is wholly on one side.
+//! lanes, so it is wholly on one side. Topics, retention and trims are [taken back](super::rewind) to the same cut.
 //!
 //! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
 //! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
@@ -17,14 +17,14 @@
 //! earlier, exactly as if that lane's uploads had stopped. A loss that the region had accepted is passed over instead, and is
 //! an accepted loss in the new cluster too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 
 use ring::digest::{Context, SHA256};
 use sennit_storage::{
     Archive, ArchiveReader, Bucket, Disk, Identity, Lost, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch,
-    Store, claim, read_cutoffs, read_manifest, upload,
+    Store, claim, read_manifest, upload,
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
@@ -34,10 +34,12 @@ use sennit_wire::{
 
 use super::LaneManifest;
 use super::restored_totals::RestoredTotals;
+pub use super::rewind::Rewound;
+use super::rewind::rewind;
 use crate::lane::log::record_time;
 use crate::state::{
-    Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
-    NameOwners, Producers, RegionUuids, RestorePoint, Sources, TagLog, Tally,
+    Admission, ControllerEpoch, GenerationHistory, HardState, KeyTable, LaneState, NameOwners, Producers,
+    RegionUuids, RestorePoint, Sources, TagLog, Tally,
 };
 
 /// What one region has uploaded.
@@ -57,7 +59,7 @@ pub struct Restore {
     backup: Backup,
     /// The newest epoch of each origin that is restored.
     cut: EpochVector,
-    undone_trims: BTreeSet<Shard>,
+    rewound: Rewound,
     region_uuids: RegionUuids,
     /// Both are above any in the backup. They are those of each stream's last record.
     generation: Generation,
@@ -76,7 +78,7 @@ pub struct RestoredStream {
     newest: BTreeMap<Shard, Stamp>,
     /// The time of its newest entry that is not trimmed, or zero.
     pub newest_entry_ms: u64,
-    /// The shards that a trim from beyond the cut took entries from before they were uploaded, each with its cutoff.
+    /// The shards whose entries a trim or a retention from beyond the cut has taken for good, each with its cutoff.
     pub overtaken: BTreeMap<Shard, Stamp>,
 }
 
@@ -300,35 +302,13 @@ impl Backup {
         Ok(cut)
     }
 
-    /// O5: a trim from beyond the cut is left out, since it may rest on a snapshot that is not restored. Returns the
-    /// shards that get entries back. A manifest has all of its lane's trims, so none is undone unreported,
-    /// whichever files of earlier cutoffs the bucket has lost.
-    fn undo_trims_after(&mut self, bucket: &dyn Bucket, through: Epoch) -> io::Result<BTreeSet<Shard>> {
-        let mut undone = BTreeSet::new();
-        for (lane, LaneManifest { retention, .. }) in (0..).map(Lane).zip(&mut self.manifests) {
-            if std::mem::take(&mut retention.explicit_epoch) <= through {
-                continue;
-            }
-            let all = retention.explicit_cutoffs();
-            retention.cutoffs.values_mut().for_each(|cutoffs| cutoffs.shards.clear());
-            if let Some(bytes) = read_cutoffs(bucket, self.folder, lane, through)? {
-                retention.raise_explicit_cutoffs(
-                    ExplicitCutoffs::from_versioned_bytes(bytes).map_err(io::Error::other)?,
-                );
-            }
-            for (origin, shards) in all {
-                let is_undone =
-                    |(shard, stamp): &(Shard, Stamp)| retention.cutoffs[&origin].of(*shard) < *stamp;
-                undone.extend(shards.into_iter().filter(is_undone).map(|(shard, _)| shard));
-            }
-        }
-        Ok(undone)
-    }
-
     /// `seed` must be random, and the same if the restore is run again.
     pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
         let cut = self.cut(bucket)?;
-        let undone_trims = self.undo_trims_after(bucket, cut[self.folder.region])?;
+        let rewound = rewind(bucket, self.folder, &mut self.manifests, &cut)?;
+        if !self.accepts_loss {
+            expect_whole(&rewound)?;
+        }
         let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
         self.manifests.iter().for_each(|manifest| region_uuids.fill_from(&manifest.region_uuids));
         for origin in self.origins().filter(|origin| !region_uuids.is_known(*origin)).collect::<Vec<_>>() {
@@ -347,7 +327,7 @@ impl Backup {
         let epoch = Epoch(highest.epoch().0 + 2);
         Ok(Restore {
             cut,
-            undone_trims,
+            rewound,
             backup: self,
             region_uuids,
             generation,
@@ -368,9 +348,9 @@ impl Restore {
         self.cut
     }
 
-    /// The shards that the source region had trimmed further than the restored ones will have.
-    pub fn undone_trims(&self) -> &BTreeSet<Shard> {
-        &self.undone_trims
+    /// What the source region had done after the cut, besides appends.
+    pub fn rewound(&self) -> &Rewound {
+        &self.rewound
     }
 
     /// Makes a bucket that of a region of the new cluster, unless a restore with another `id` has taken it.
@@ -408,8 +388,8 @@ impl Restore {
             waiting_bytes: 0,
         };
         let (cut, mut is_cut, mut next) = (self.cut[stream.origin], false, first);
-        let (cutoffs, mut overtaken) =
-            (self.backup.manifest(stream.lane).retention.cutoffs.get(&stream.origin), BTreeMap::new());
+        let cutoffs = self.backup.manifest(stream.lane).retention.cutoffs.get(&stream.origin);
+        let mut overtaken = self.rewound.overtaken.get(&stream).cloned().unwrap_or_default();
         let mut point = RestorePoint { cut, kept: last.position, ..RestorePoint::default() };
         self.backup.scan(source, stream, |record, skipped| {
             if let Some(skipped) = skipped {
@@ -769,12 +749,26 @@ impl Copier<'_> {
     }
 }
 
+fn expect_whole(rewound: &Rewound) -> io::Result<()> {
+    if let Some(lane) = rewound.lacking.first() {
+        return Err(io::Error::other(format!(
+            "the bucket lacks a file in lane {lane}'s `cutoffs` folder, which says what was trimmed, deleted or \
+             changed after the backup's last consistent point. {WAYS_ON} with topics and trims that may differ from \
+             that point's"
+        )));
+    }
+    let overtaken = rewound.overtaken.values().find_map(|shards| shards.keys().next());
+    overtaken.map_or(Ok(()), |shard| Err(overtaken_error(*shard)))
+}
+
+const WAYS_ON: &str = "If the old cluster still runs, restore once `sennit status` says that its bucket has everything. \
+    Otherwise restore from another region's bucket, or add --accept-loss to go on";
+
 /// O5: the restored cluster would have neither those entries nor, perhaps, the snapshot that they were trimmed behind.
 fn overtaken_error(shard: Shard) -> io::Error {
     io::Error::other(format!(
-        "shard {shard} lacks entries that were trimmed after the backup's last consistent point. If the old cluster \
-         still runs, restore once `sennit status` says that its bucket has everything. Otherwise restore from \
-         another region's bucket, or add --accept-loss to go on without those entries"
+        "shard {shard} lacks entries that a trim, a deletion or a shorter retention took after the backup's last \
+         consistent point. {WAYS_ON} without those entries"
     ))
 }
 

@@ -171,6 +171,7 @@ impl Trimmer {
         if let Some(expired) = self.policy.in_force(ctx, shipped)
             && let Some(topics) = expired.topics
         {
+            self.policy.log_if_shortened(ctx, builder);
             topics.commit(ctx, builder, &expired.default, &expired.shipped);
         }
         self.request_trim_scans(ctx, log, shipped);
@@ -330,6 +331,7 @@ impl Trimmer {
                 ),
                 None => RetentionChange::Trim(origin, point),
             };
+            self.policy.log_if_shortened(ctx, builder);
             builder.change(ctx, Change::Retention(Box::new(change)));
         }
     }
@@ -432,8 +434,18 @@ impl Trimmer {
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
         (self.sent, self.sent_shipped) = ((age, size), shipped);
         let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
-        let empty = self.empty;
-        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped, empty };
+        let (empty, shortened_in) = (self.empty, log.state.undo.shortened_in);
+        let horizons = |asked, topics| Horizons {
+            revision,
+            age,
+            size,
+            topics,
+            as_of,
+            shortened_in,
+            asked,
+            shipped,
+            empty,
+        };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);

@@ -13,8 +13,9 @@ use sennit_wire::{EpochVector, Generation, Time};
 
 use super::size::place_at;
 use crate::context::NodeContext;
+use crate::lane::log::RecordBuilder;
 use crate::messages::{EmptyEpochs, Horizons, TopicHorizons};
-use crate::state::{LaneState, OrderPlace};
+use crate::state::{Change, LaneState, OrderPlace, UndoChange};
 use crate::timeouts::HORIZONS_LEASE;
 
 /// Whether the epoch lane, whose committed state this is, may lack a part of the policy.
@@ -66,6 +67,15 @@ impl Policy {
     /// Whether some topic had a retention of its own, when last heard.
     pub fn has_topics(&self) -> bool {
         self.heard.as_ref().is_some_and(|(horizons, _)| horizons.topics.is_some())
+    }
+
+    /// O5: logs how far retention has got before a shorter one takes it further, since a restore may have to go back.
+    pub fn log_if_shortened(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        if let Some((Horizons { shortened_in, .. }, _)) = self.heard
+            && shortened_in > builder.state.undo.shortened_in
+        {
+            builder.change(ctx, Change::Undo(UndoChange::Shortened(shortened_in)));
+        }
     }
 
     /// None if the policy may have changed since the newest horizons were made. `shipped` is what this node knows of that.

@@ -19,7 +19,7 @@ use crate::context::NodeContext;
 use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, ToParticipant};
 use crate::state::{
     Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
-    TagLocks, Tallied, Tally,
+    TagLocks, Tallied, Tally, Undo, UndoChange,
 };
 use crate::timeouts::{MAX_CLOCK_SKEW, MAX_KEY_CLOCK_STEP};
 
@@ -207,9 +207,25 @@ impl RecordBuilder {
             self.tags.follow(&self.state.tags, change);
             self.bookkeeping_bytes += change.bytes();
         }
+        self.date_if_undoable(ctx, &change);
+        self.state.remember_for_undo(&change);
         self.changes.at_version(ctx.store.version(), |out| change.encode(out));
         self.bookkeeping_bytes += BOOKKEEPING_BYTES;
         self.state.apply(change, &ctx.setup.tuning);
+    }
+
+    /// O5: a restore keeps such a change only if its cut has the present epoch, so the backup must come to have that.
+    fn date_if_undoable(&mut self, ctx: &NodeContext, change: &Change) {
+        match Undo::of(&self.state, change) {
+            // Whatever matters of these has an entry in the catalogue.
+            Some(Undo::Topic { .. }) => {}
+            None if self.state.newly_deleted(change).is_some() => {}
+            Some(_) => self.count_as_entry(),
+            None => return,
+        }
+        if self.state.undo.date != self.clock.epoch() {
+            self.change(ctx, Change::Undo(UndoChange::Date(self.clock.epoch())));
+        }
     }
 
     /// Adds an action for when the draft is committed. This makes a record even with nothing else to write, because

@@ -1,0 +1,209 @@
+//! O5: a restore takes topics, retention and trims from the same point as its entries.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit::{Retain, Session, Start, Until};
+use sennit_sim::{Restores, Shape};
+use sennit_wire::{AdminCommand, Lane, Origin};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const SECOND: Duration = Duration::from_secs(1);
+const EPOCH_LANE: Lane = Lane(2);
+
+fn start(regions: usize) -> Restores {
+    let mut shape = Shape::of(&vec![3; regions], 2, 2);
+    shape.tuning.upload_after = SECOND;
+    Restores::new(shape, regions, 1)
+}
+
+fn await_uploads(it: &mut Restores) {
+    it.world.run_for(SECOND / 2);
+    it.world.outwait(|world| {
+        let status = world.status();
+        let is_done = status.regions.iter().flat_map(|it| &it.bucket).all(|it| it.lag_ms == 0);
+        (!status.healthy || !is_done).then(|| status.to_string())
+    });
+}
+
+/// A topic with an entry in each of its two shards.
+fn create(it: &mut Restores, name: &'static str, retain: Retain) {
+    it.run_in(EAST, async move |session| {
+        let topic = session.client().create_topic_with(name, 2, retain).await.unwrap();
+        for number in 0..2 {
+            session.append(topic.shard(number).unwrap(), "entry").await.unwrap();
+        }
+    });
+}
+
+async fn read(session: &Session, name: &str) -> Vec<String> {
+    let topic = session.client().topic(name).await.unwrap();
+    let (mut reader, mut all) =
+        (session.read([&topic], Start::Oldest, Until::End).await.unwrap(), Vec::new());
+    while let Some(entry) = reader.next().await {
+        all.push(String::from_utf8_lossy(&entry.unwrap().data).into());
+    }
+    all
+}
+
+async fn trim(session: &Session, name: &str) {
+    let topic = session.client().topic(name).await.unwrap();
+    let mut reader = session.read([&topic], Start::Oldest, Until::End).await.unwrap();
+    while reader.next().await.is_some() {}
+    session.trim([&topic], &reader.bookmark()).await.unwrap();
+}
+
+/// Each topic's shards, retention and entries.
+fn topics(it: &mut Restores, region: Origin) -> BTreeMap<String, (u32, Retain, Vec<String>)> {
+    it.run_in(region, async |session| {
+        let mut all = BTreeMap::new();
+        for topic in session.client().topics().await.unwrap() {
+            let entries = read(&session, topic.name()).await;
+            all.insert(topic.name().into(), (topic.shard_count(), topic.retain(), entries));
+        }
+        all
+    })
+}
+
+/// Makes whatever follows lie beyond the cut, while all lanes go on writing manifests.
+fn fix_the_cut(it: &mut Restores, held: Lane) {
+    await_uploads(it);
+    it.hold_uploads(held);
+    it.run_in(EAST, async |session| session.append(0, "beyond the cut").await.unwrap());
+    it.world.run_for(SECOND);
+}
+
+/// BUG-3091 and BUG-3092. The west only stands by, so its lanes have no entries of their own.
+#[test]
+fn a_restore_undoes_every_later_change_of_a_topic() {
+    for (source, held) in [(EAST, Lane(0)), (WEST, EPOCH_LANE)] {
+        let mut it = start(2);
+        for name in ["deleted", "shortened", "raised", "trimmed"] {
+            create(&mut it, name, Retain::Forever);
+        }
+        it.world.run_for(SECOND);
+        for region in [EAST, WEST] {
+            it.run_in(region, async |session| trim(&session, "trimmed").await);
+        }
+        let before = topics(&mut it, source);
+        fix_the_cut(&mut it, held);
+
+        create(&mut it, "created", Retain::Forever);
+        it.run_in(EAST, async |session| {
+            let client = session.client();
+            client.delete_topic("deleted").await.unwrap();
+            client.delete_topic("trimmed").await.unwrap();
+            client.set_retention("shortened", Retain::For(SECOND)).await.unwrap();
+            client.resize_topic("raised", 4).await.unwrap();
+        });
+        it.world.run_for(8 * SECOND);
+        assert!(topics(&mut it, source)["shortened"].2.is_empty());
+
+        it.world.rehearse_restore(source).unwrap();
+        it.restore(source);
+        it.world.run_for(4 * SECOND);
+        assert_eq!([EAST, WEST].map(|region| topics(&mut it, region)), [before.clone(), before]);
+    }
+}
+
+/// A topic that is kept for ever keeps every object, so the entries are still there. Without one, they are gone.
+#[test]
+fn a_restore_undoes_a_regions_shorter_retention_or_else_refuses() {
+    for keeps_objects in [true, false] {
+        let mut it = start(1);
+        it.world.change_settings(EAST, false, |it| it.set_retain_age(Some(32 * SECOND))).unwrap();
+        create(&mut it, "orders", Retain::Default);
+        if keeps_objects {
+            create(&mut it, "ledger", Retain::Forever);
+        }
+        let before = topics(&mut it, EAST);
+        it.world.run_for(8 * SECOND);
+        fix_the_cut(&mut it, EPOCH_LANE);
+        it.world.change_settings(EAST, false, |it| it.set_retain_age(Some(6 * SECOND))).unwrap();
+        it.world.run_for(4 * SECOND);
+        assert!(topics(&mut it, EAST)["orders"].2.is_empty());
+
+        let rehearsal = it.world.rehearse_restore(EAST);
+        if keeps_objects {
+            rehearsal.unwrap();
+            it.restore(EAST);
+            it.world.run_for(8 * SECOND);
+            assert_eq!(topics(&mut it, EAST), before);
+        } else {
+            assert!(rehearsal.unwrap_err().to_string().contains("lacks entries"));
+        }
+    }
+}
+
+#[test]
+fn ordinary_expiry_beside_a_later_deletion_does_not_stop_a_restore() {
+    let mut it = start(1);
+    it.world.change_settings(EAST, false, |settings| settings.set_retain_age(Some(8 * SECOND))).unwrap();
+    create(&mut it, "orders", Retain::Default);
+    create(&mut it, "scratch", Retain::For(SECOND));
+    it.world.run_for(3 * SECOND);
+    it.run_in(EAST, async |session| session.append(0, "young").await.unwrap());
+    fix_the_cut(&mut it, EPOCH_LANE);
+    it.run_in(EAST, async |session| session.client().delete_topic("scratch").await.unwrap());
+    assert_eq!(topics(&mut it, EAST)["orders"].2.len(), 2);
+    it.world.run_for(6 * SECOND);
+    assert!(topics(&mut it, EAST)["orders"].2.is_empty());
+    it.world.rehearse_restore(EAST).unwrap();
+}
+
+/// BUG-3095. A result follows the trim of its job, and each file of cutoffs has many trims.
+#[test]
+fn a_restore_keeps_every_trim_from_inside_its_point() {
+    let mut it = start(1);
+    ["jobs", "results"].into_iter().for_each(|name| create(&mut it, name, Retain::Forever));
+    await_uploads(&mut it);
+    let process = it.world.new_process(EAST);
+    let session = process.client().session();
+    it.world.spawn(&process, async move {
+        let client = session.client();
+        let (jobs, results) = (client.topic("jobs").await.unwrap(), client.topic("results").await.unwrap());
+        for number in 0..u32::MAX {
+            session.append(jobs.shard(0).unwrap(), number.to_string()).await.unwrap();
+            trim(&session, "jobs").await;
+            session.append(results.shard(number % 2).unwrap(), number.to_string()).await.unwrap();
+        }
+    });
+    it.world.run_for(3 * SECOND);
+    it.world.kill_client(process.id);
+    it.restore(EAST);
+    let found = topics(&mut it, EAST);
+    let (jobs, results) = (&found["jobs"].2, &found["results"].2);
+    assert!(results.len() > 10 && jobs.iter().all(|job| !results.contains(job)), "{found:?}");
+}
+
+#[test]
+fn a_restore_refuses_if_the_bucket_has_lost_what_a_later_change_replaced() {
+    let mut it = start(1);
+    create(&mut it, "orders", Retain::Forever);
+    fix_the_cut(&mut it, Lane(0));
+    it.run_in(EAST, async |session| session.client().delete_topic("orders").await.unwrap());
+    it.world.run_for(4 * SECOND);
+    it.world.rehearse_restore(EAST).unwrap();
+    it.world.bucket().objects().retain(|path, _| !path.contains("/cutoffs/"));
+    assert!(it.world.rehearse_restore(EAST).unwrap_err().to_string().contains("`cutoffs` folder"));
+
+    it.world.clear_filter();
+    await_uploads(&mut it);
+    it.world.rehearse_restore(EAST).unwrap();
+}
+
+/// BUG-3097.
+#[test]
+fn a_bucket_that_has_everything_has_a_retirement() {
+    let mut shape = Shape::of(&[3, 3], 2, 2);
+    shape.tuning.upload_after = 10 * SECOND;
+    let mut it = Restores::new(shape, 2, 1);
+    create(&mut it, "orders", Retain::Forever);
+    await_uploads(&mut it);
+    it.world.order(EAST, AdminCommand::Retire(WEST));
+    it.world.nodes_of(WEST).into_iter().for_each(|node| it.world.destroy(node));
+    await_uploads(&mut it);
+    let restored = it.world.restore_cluster(&it.world.bucket().clone(), EAST).unwrap();
+    assert!(restored.restore.backup().is_retired(WEST));
+}
