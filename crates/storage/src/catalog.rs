@@ -31,6 +31,8 @@ pub struct StreamLog {
     pub extent_map: ExtentMap,
     /// What was carved from `extent_map` for damage. Other shards' chunks in it may still be intact.
     pub damaged: Vec<Piece>,
+    /// The first copies of the records that bundles have replaced, for as long as their files last.
+    pub bundled: ExtentMap,
     /// What was carved from `extent_map` on request, and may still be in some file.
     pub released: RangeSet,
     /// What this node gave up after it had itself read it in the bucket.
@@ -65,6 +67,7 @@ impl StreamLog {
                 self.cache = Cache::default();
             }
             self.extent_map.carve(0..=trim.index());
+            self.bundled.carve(0..=trim.index());
             self.released.remove(0..=trim.index());
             self.evicted.remove(0..=trim.index());
             self.trim = Arc::new(trim);
@@ -77,6 +80,16 @@ impl StreamLog {
             self.extent_map.gaps(piece.first.max(self.trim.index() + 1)..=piece.last).collect();
         gaps.into_iter().for_each(|gap| self.extent_map.insert(piece.part(*gap.start(), *gap.end())));
         self.carve_released(piece.first..=piece.last);
+    }
+
+    /// To be called before a bundle is inserted. Records of an older generation may be of a history that was discarded.
+    fn remember_bundled(&mut self, bundle: &Piece) {
+        let replaced = self.extent_map.within(bundle.first..=bundle.last);
+        for piece in replaced.filter(|it| it.bound.generation() >= bundle.bound.generation()) {
+            for gap in Vec::from_iter(self.bundled.gaps(piece.first..=piece.last)) {
+                self.bundled.insert(piece.part(*gap.start(), *gap.end()));
+            }
+        }
     }
 
     /// To be called after these records were indexed other than by being added.
@@ -188,13 +201,13 @@ impl Catalog {
         let bytes = record.bytes().len() as u64;
         // It may take the place of another copy, such as one that was beyond the tip.
         self.invalidate_live_bytes(stream, record.header().indexes());
-        let StreamLog { extent_map, trim, .. } = self.streams.get_or_default(stream);
+        let log = self.streams.get_or_default(stream);
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.record_entries(stream, stream_state);
         segment.live_bytes = None;
 
         // It lengthens the extent before it if it can, and otherwise begins one.
-        let before = extent_map.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
+        let before = log.extent_map.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
         if let Some(extent) = before.map(|piece| &mut segment.extents[piece.extent.number])
             && extent.last == index - 1
             && !(extent.is_bundle || record.is_bundle())
@@ -207,7 +220,7 @@ impl Catalog {
             draft.rows.push(row);
             (draft.last, extent.last) = (*stream_state, index);
             extent.bytes += bytes;
-            extent_map.extend(stream_state, bytes);
+            log.extent_map.extend(stream_state, bytes);
         } else {
             let extent = ExtentId { segment: number, number: segment.extents.len() };
             let table = ExtentTable::Draft(Arc::new(Draft { rows: vec![row], last: *stream_state }));
@@ -221,7 +234,10 @@ impl Catalog {
                 bytes,
                 is_estimate: false,
             };
-            extent_map.insert(piece.part(first.max(trim.index() + 1).min(index), index));
+            if is_bundle {
+                log.remember_bundled(&piece);
+            }
+            log.extent_map.insert(piece.part(first.max(log.trim.index() + 1).min(index), index));
             [first - 1, index + 1].into_iter().for_each(|neighbour| self.measure(stream, neighbour));
         }
         record
@@ -253,18 +269,16 @@ impl Catalog {
         segment.index_bytes = Some(index_bytes);
         segment.extents = directory.extents();
         for (number, listing) in directory.listings.iter().enumerate() {
-            let Extent { stream, first, last, bytes, .. } = segment.extents[number];
+            let Extent { stream, first, last, bytes, is_bundle, .. } = segment.extents[number];
             let extent = ExtentId { segment: id.number, number };
             segment.record_entries(stream, &listing.last);
             let bound = Bound::new(&listing.last);
-            self.stream(stream).extent_map.insert(Piece {
-                first,
-                last,
-                extent,
-                bound,
-                bytes,
-                is_estimate: false,
-            });
+            let (log, piece) =
+                (self.stream(stream), Piece { first, last, extent, bound, bytes, is_estimate: false });
+            if is_bundle {
+                log.remember_bundled(&piece);
+            }
+            log.extent_map.insert(piece);
         }
         self.segments.insert(id.number, segment);
     }
@@ -308,6 +322,9 @@ impl Catalog {
     /// the copy that wins is then the one that a start-up would choose. Any other may be deleted, or be a hole.
     fn insert_in_turn(&mut self, file: &Segment, stream: Stream, whole: Piece) {
         let log = self.streams.get_or_default(stream);
+        if file.extents[whole.extent.number].is_bundle {
+            log.remember_bundled(&whole);
+        }
         let untrimmed = whole.first.max(log.trim.index() + 1)..=whole.last;
         let mut kept = RangeSet::default();
         log.released.gaps(untrimmed.clone()).for_each(|range| kept.insert(range));
@@ -368,7 +385,26 @@ impl Catalog {
         for (stream, range) in pieces.collect::<Vec<_>>() {
             self.stream(stream).extent_map.carve(range);
         }
-        self.segments.remove(&number).expect("the segment is in the catalog")
+        let segment = self.segments.remove(&number).expect("the segment is in the catalog");
+        for extent in &segment.extents {
+            let bundled = &mut self.stream(extent.stream).bundled;
+            let own = bundled.within(extent.first..=extent.last).filter(|it| it.extent.segment == number);
+            Vec::from_iter(own).into_iter().for_each(|piece| bundled.carve(piece.first..=piece.last));
+        }
+        segment
+    }
+
+    /// Fills a gap with the records that bundles had replaced there. Each has a checksum of its own, so one damaged byte
+    /// then costs one record, and not a bundle. Returns whether there were any.
+    pub fn unbundle(&mut self, stream: Stream, gap: RangeInclusive<Index>) -> bool {
+        let log = self.streams.get_or_default(stream);
+        let pieces = Vec::from_iter(log.bundled.within(gap.clone()));
+        log.bundled.carve(gap);
+        for piece in &pieces {
+            log.underlay(piece);
+            self.segments.entry(piece.extent.segment).and_modify(|segment| segment.live_bytes = None);
+        }
+        !pieces.is_empty()
     }
 
     /// What a job needs to read the part of `piece` that is within `range`.

@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use sennit_wire::{Epoch, EpochVector, Index, Origin, Position, Seek, Stamp, StreamState, TimePeak};
+use sennit_wire::{
+    Epoch, EpochVector, Generation, Index, Origin, Position, Seek, Stamp, StreamState, TimePeak,
+};
 use smallvec::SmallVec;
 
 use crate::ranges::RangeSet;
@@ -74,6 +76,10 @@ impl Bound {
         Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
     }
 
+    pub fn generation(&self) -> Generation {
+        self.position.generation
+    }
+
     pub fn stream_state(&self) -> StreamState {
         let Self { position, clock, closed, entries, newest_entry, wall_ms, peak, fence, .. } = *self;
         let mut deps = EpochVector::default();
@@ -121,6 +127,12 @@ impl ExtentMap {
     pub fn overlapping(&self, range: RangeInclusive<Index>) -> impl Iterator<Item = &Piece> {
         let (first, last) = range.into_inner();
         self.pieces.range(self.slot(first)..).take_while(move |piece| first <= last && piece.first <= last)
+    }
+
+    /// The parts of its pieces that have these records.
+    pub fn within(&self, range: RangeInclusive<Index>) -> impl Iterator<Item = Piece> {
+        let (first, last) = range.clone().into_inner();
+        self.overlapping(range).map(move |piece| piece.part(piece.first.max(first), piece.last.min(last)))
     }
 
     /// The first piece that may reach `seek`. A carved piece's bound is too high, so this can be

@@ -40,7 +40,7 @@ pub struct Reads {
     ready: VecDeque<DiskRead>,
     /// Reads of records that are not on disk until this LSN.
     early: VecDeque<(Lsn, DiskRead)>,
-    /// How many indexes have been rebuilt.
+    /// How many indexes have been rebuilt, or damaged bundles given up for their first copies.
     pub rebuilds: u64,
     /// How many holes have been punched in files, or are about to be.
     pub holes: u64,
@@ -295,7 +295,11 @@ impl Store {
             ) if !self.catalog.segments.contains_key(&extent.segment) => self.begin(ticket, query),
             Err(fault) => {
                 self.handle_fault(fault);
-                Some(Answer::Missing)
+                if self.reads.rebuilds == snapshot.rebuilds {
+                    Some(Answer::Missing)
+                } else {
+                    self.begin(ticket, query)
+                }
             }
         }
     }
@@ -324,18 +328,16 @@ impl Store {
         }
     }
 
-    /// Makes a gap of those of the records that are read from this extent.
+    /// Makes a gap of those of the records that are read from this extent, unless their first copies are still here.
     fn lose(&mut self, stream: Stream, records: RangeInclusive<Index>, extent: ExtentId) {
-        let pieces =
-            self.log(stream).extent_map.overlapping(records.clone()).filter(|piece| piece.extent == extent);
-        let lost =
-            pieces.map(|piece| piece.part(piece.first.max(*records.start()), piece.last.min(*records.end())));
+        let lost = self.log(stream).extent_map.within(records).filter(|piece| piece.extent == extent);
         for piece in lost.collect::<Vec<_>>() {
             let (first, last) = (piece.first, piece.last);
             self.catalog.invalidate_live_bytes(stream, first..=last);
             let log = self.catalog.stream(stream);
             log.damaged = log.unrepaired().cloned().chain([piece]).collect();
             log.extent_map.carve(first..=last);
+            self.reads.rebuilds += u64::from(self.catalog.unbundle(stream, first..=last));
             self.totals.damage_found += 1;
             // A failing disk can have millions.
             if self.totals.damage_found.is_power_of_two() {

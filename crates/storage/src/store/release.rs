@@ -114,6 +114,7 @@ impl Store {
         let log = self.catalog.stream(stream);
         log.released.insert(first..=last);
         log.extent_map.carve(first..=last);
+        log.bundled.carve(first..=last);
         // What is left of a damaged piece must still keep its file, since a read error may pass.
         let outside = |piece: &Piece| {
             let before = (piece.first < first).then(|| piece.part(piece.first, piece.last.min(first - 1)));

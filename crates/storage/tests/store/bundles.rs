@@ -104,6 +104,34 @@ fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
     assert_eq!(entries(&mut rig, REMOTE, 1, &only(0), 1), Vec::from_iter(1..=25));
 }
 
+/// BUG-3098.
+#[test]
+fn damage_to_a_bundle_costs_only_the_records_whose_first_copies_are_damaged_too() {
+    for (is_rolled, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new(Options { cache_bytes: 0, compact_after: None, ..Options::default() });
+        rig.fill(LOCAL, 1..=20);
+        rig.store.repack(bundle_of(LOCAL, 1..=20));
+        rig.fill(LOCAL, 21..=22);
+        if is_rolled {
+            rig.roll();
+            rig.fill(LOCAL, 23..=24);
+            rig.roll();
+        }
+        rig.settle();
+        // Once in its record, and once in the bundle.
+        rig.spoil_entry(7);
+        rig.spoil_entry(7);
+        if is_restarted {
+            rig = rig.crash();
+        }
+        assert_eq!(rig.ask(LOCAL, from(1), Want::Bundles, 1 << 20), Answer::Missing);
+        assert_eq!(rig.gaps(LOCAL), [(7, 7)]);
+        rig.store.add(record(LOCAL, 7));
+        rig.settle();
+        assert_eq!(entries(&mut rig, LOCAL, 1, &only(0), 1), Vec::from_iter(1..=rig.tip(LOCAL)));
+    }
+}
+
 #[test]
 fn a_trim_that_falls_inside_a_bundle_has_the_holds_of_its_own_last_record() {
     let (mut head, mut rig) = (Rig::new(small()), Rig::new(small()));
