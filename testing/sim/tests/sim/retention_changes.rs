@@ -47,6 +47,24 @@ fn read(world: &mut World, region: Origin, topic: ShardSet) -> Result<Vec<Append
     world.reading(id).ending.clone().unwrap().map(|()| world.reading(id).delivered.clone())
 }
 
+/// BUG-3100.
+#[test]
+fn no_age_is_counted_while_a_region_is_paused() {
+    let mut shape = shape(&[3]);
+    shape.storage.retain_age = Some(20 * SECOND);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let topics = [("orders", Retain::Default), ("quotes", Retain::For(19 * SECOND))];
+    let topics = topics.map(|(name, retain)| create(&mut world, session, name, retain));
+    let entries = topics.map(|topic| Ok(append(&mut world, session, topic)));
+    world.run_for(4 * SECOND);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.pause(node, 30 * SECOND));
+    world.run_for(35 * SECOND);
+    assert_eq!(topics.map(|topic| read(&mut world, EAST, topic)), entries);
+    world.run_for(20 * SECOND);
+    assert!(topics.iter().all(|topic| read(&mut world, EAST, *topic).is_err()));
+}
+
 /// The split holds the trims back, while the entries expire.
 #[test]
 fn a_topic_that_is_made_forever_in_a_split_keeps_what_it_then_had() {

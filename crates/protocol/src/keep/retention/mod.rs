@@ -40,7 +40,7 @@ use crate::messages::{
 };
 use crate::region::epoch::EpochAdvancer;
 use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms};
-use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
+use crate::timeouts::{MAX_AGE_INTERVAL, MAX_KEY_CLOCK_STEP, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
 
 /// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
 const SAMPLES_PER_AGE: u32 = 16;
@@ -85,8 +85,11 @@ pub(crate) struct Trimmer {
     empty: EmptyEpochs,
     /// At the epoch lane: the ages that topics are kept for.
     topic_ages: BTreeSet<Duration>,
-    /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
-    aged_at: BTreeMap<Option<Duration>, Time>,
+    /// At the epoch lane: how much of `run_time` each of those has counted. None stands for `retain_age`.
+    aged_at: BTreeMap<Option<Duration>, Duration>,
+    /// For how long it has led a lane that serves. As for keys, a pause or a leap of the clock counts as one short step.
+    run_time: Duration,
+    ticked_at: Time,
     /// At the epoch lane: an epoch by which every topic had been logged for every region. It may be uncommitted.
     topics_logged_by: Option<Epoch>,
     elsewhere: SizesElsewhere,
@@ -105,7 +108,9 @@ impl Trimmer {
             revision: ctx.store.settings().revision,
             sent: Default::default(),
             topic_ages: BTreeSet::new(),
-            aged_at: [(None, ctx.now)].into(),
+            aged_at: [(None, Duration::ZERO)].into(),
+            run_time: Duration::ZERO,
+            ticked_at: ctx.now,
             is_trim_scan_due: false,
             reported: Usage::default(),
             usages: BTreeMap::new(),
@@ -126,6 +131,8 @@ impl Trimmer {
         advancer: Option<&mut EpochAdvancer>,
         shipped: &EpochVector,
     ) {
+        self.run_time += (ctx.now - self.ticked_at).min(MAX_KEY_CLOCK_STEP);
+        self.ticked_at = ctx.now;
         self.follow_settings(ctx);
         let (has_retention, retain_bytes) =
             (ctx.store.settings().has_retention(), ctx.store.settings().retain_bytes);
@@ -340,11 +347,12 @@ impl Trimmer {
         let retain_age = builder.state.settings.retain_age();
         let topic_ages = self.topic_ages.iter().map(|age| (Some(*age), *age));
         for (topic_age, age) in retain_age.map(|age| (None, age)).into_iter().chain(topic_ages) {
-            let aged_at = self.aged_at.entry(topic_age).or_insert(ctx.now);
-            if ctx.now - *aged_at < (age / SAMPLES_PER_AGE).min(MAX_AGE_INTERVAL) {
+            let aged_at = self.aged_at.entry(topic_age).or_insert(self.run_time);
+            if self.run_time - *aged_at < (age / SAMPLES_PER_AGE).min(MAX_AGE_INTERVAL) {
                 continue;
             }
-            let (elapsed, state) = (ctx.now - std::mem::replace(aged_at, ctx.now), &builder.state.retention);
+            let (elapsed, state) =
+                (self.run_time - std::mem::replace(aged_at, self.run_time), &builder.state.retention);
             let before = match topic_age {
                 None => state.ages.clone(),
                 Some(age) => state.topic_ages.get(&age_ms(age)).cloned().unwrap_or_default(),
