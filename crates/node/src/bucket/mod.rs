@@ -3,6 +3,7 @@
 mod folder;
 mod s3;
 mod s3_http;
+mod unreadable;
 
 use std::io;
 use std::ops::Range;
@@ -15,9 +16,16 @@ use sennit_storage::{Bucket, FileIdentity};
 use self::folder::FolderBucket;
 use self::s3::S3Bucket;
 pub use self::s3_http::Retries;
+use self::unreadable::DamageFinder;
 
 /// Opens `s3://BUCKET/PREFIX`, or a folder. It makes no request.
 pub fn open(location: &str, retries: Retries) -> io::Result<Arc<dyn Bucket>> {
+    let probe = open_as(location, Retries::Brief)?;
+    let bucket = if retries == Retries::Brief { probe.clone() } else { open_as(location, retries)? };
+    Ok(Arc::new(DamageFinder::new(bucket, probe)))
+}
+
+fn open_as(location: &str, retries: Retries) -> io::Result<Arc<dyn Bucket>> {
     match location.split_once("://") {
         Some(("s3", _)) => Ok(Arc::new(S3Bucket::open(location, retries)?)),
         None if !location.is_empty() => Ok(Arc::new(FolderBucket::new(location.into()))),

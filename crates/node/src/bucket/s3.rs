@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{TryStreamExt, future};
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
-use sennit_storage::Bucket;
+use sennit_storage::{Bucket, NAMES_PER_PAGE};
 use tokio::runtime::{Builder, Runtime};
 
 use super::s3_http::{Connector, RegionHint, Retries};
@@ -171,17 +171,34 @@ impl Bucket for S3Bucket {
         self.list_after(folder, "", end)
     }
 
-    /// S3 lists in order, so this reads no page beyond the one with `end`. Some stores ignore where a listing is to start.
+    /// S3 lists in order, so this reads no page beyond the one with `end`. Its directory buckets do not, and are read to the
+    /// end. Some stores ignore where a listing is to start, and some list an empty object that stands for the folder.
     fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
-        self.wait(async |store| {
-            let objects = match after {
+        let mut names = self.wait(async |store| {
+            let mut objects = match after {
                 "" => store.list(Some(&folder.into())),
                 _ => store.list_with_offset(Some(&folder.into()), &format!("{folder}/{after}").into()),
             };
-            let names = objects.map_ok(|object| name_of(&object.location));
-            let names = names.try_filter(|name| future::ready(name.as_str() > after));
-            names.try_take_while(|name| future::ok(name.as_str() < end)).try_collect().await
-        })
+            let (mut names, mut listed, mut is_sorted) = (Vec::<String>::new(), 0, true);
+            while let Some(object) = objects.try_next().await? {
+                listed += 1;
+                if object.location.as_ref() != folder {
+                    let name = name_of(&object.location);
+                    is_sorted &= names.last().is_none_or(|last| *last < name);
+                    names.push(name);
+                }
+                if is_sorted
+                    && listed % NAMES_PER_PAGE == 0
+                    && names.last().is_some_and(|last| last.as_str() >= end)
+                {
+                    break;
+                }
+            }
+            Ok(names)
+        })?;
+        names.retain(|name| after < name.as_str() && name.as_str() < end);
+        names.sort();
+        Ok(names)
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
@@ -231,6 +248,10 @@ mod tests {
 
     /// Opens a bucket on a server that gives each request's head to `status`, for the start of its answer.
     fn bucket_on(options: &str, status: fn(&str) -> &'static str) -> S3Bucket {
+        bucket_with_body(options, status, String::new())
+    }
+
+    fn bucket_with_body(options: &str, status: fn(&str) -> &'static str, body: String) -> S3Bucket {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("s3://log?endpoint=http://{}{options}", listener.local_addr().unwrap());
         thread::spawn(move || {
@@ -239,7 +260,8 @@ mod tests {
                 let status = status(&String::from_iter(lines.take_while(|line| !line.is_empty())));
                 write!(
                     socket,
-                    "HTTP/1.1 {status}\r\nETag: 0\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
+                    "HTTP/1.1 {status}\r\nETag: 0\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                    body.len()
                 )
                 .unwrap();
             }
@@ -278,6 +300,22 @@ mod tests {
         bucket_on("", status).put("a", Bytes::new()).unwrap();
         let error = bucket_on("&region=us-east-2", status).put("a", Bytes::new()).unwrap_err();
         assert!(error.to_string().contains("region"), "{error}");
+    }
+
+    /// BUG-3344.
+    #[test]
+    fn a_listing_is_whole_in_any_order_and_beside_a_folders_placeholder() {
+        for keys in [["", "1", "2", "9"], ["9", "2", "0", "1"]] {
+            let object = |key| {
+                format!(
+                    "<Contents><Key>cutoffs/{key}</Key><Size>0</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+                )
+            };
+            let body = format!("<ListBucketResult>{}</ListBucketResult>", keys.map(object).concat());
+            let bucket = bucket_with_body("", |_| "200 OK", body);
+            assert_eq!(bucket.list_after("cutoffs", "0", "5").unwrap(), ["1", "2"]);
+            assert_eq!(bucket.list_after("cutoffs", "0", "~").unwrap(), ["1", "2", "9"]);
+        }
     }
 
     /// BUG-1607.

@@ -127,8 +127,9 @@ impl Bucket for Target<'_> {
         }
     }
 
-    fn delete(&self, path: &str) -> io::Result<()> {
-        self.bucket.delete(path)
+    /// The next attempt puts the same name, and a deletion that took effect late would take that object.
+    fn delete(&self, _: &str) -> io::Result<()> {
+        Ok(())
     }
 
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
@@ -141,5 +142,25 @@ impl Bucket for Target<'_> {
 
     fn identify(&self, path: &str) -> io::Result<Option<FileIdentity>> {
         self.bucket.identify(path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_storage::MemoryBucket;
+
+    use super::*;
+
+    /// BUG-3342.
+    #[test]
+    fn only_objects_that_the_restore_did_not_put_are_deleted() {
+        let (folder, bucket) = (tempfile::tempdir().unwrap(), Arc::new(MemoryBucket::default()));
+        let verified = VerifiedObjects::open(&folder.path().join("progress")).unwrap();
+        let target = Target::new(String::new(), bucket.clone(), &verified);
+        bucket.put("stream/leftover", Bytes::new()).unwrap();
+        target.put("stream/object", Bytes::new()).unwrap();
+        target.delete("stream/object").unwrap();
+        target.delete_leftovers(["stream".into()].into_iter()).unwrap();
+        assert_eq!(bucket.list("stream", "~").unwrap(), ["object"]);
     }
 }

@@ -291,7 +291,7 @@ impl RegionFolder {
         (folder.name() == name).then_some(folder)
     }
 
-    fn of_marker(self) -> String {
+    pub fn of_marker(self) -> String {
         format!("{}/identity", self.name())
     }
 

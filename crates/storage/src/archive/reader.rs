@@ -1,6 +1,6 @@
 //! Finding, reading and verifying a stream's objects. Every byte is checked against a sum that leads back to the lane's log.
 //!
-//! An object is *lost* if the bucket says that it has no such object, or returns bytes that fail their checksum. Any
+//! An object is *lost* if the bucket says that it has no such object or cannot read it, or returns bytes that fail their checksum. Any
 //! other error says nothing of the object. A lost object costs only the records that no other object has. Those that only
 //! its directory named are found again by listing, and so is a *stand-in*: any other object that has its records, such as
 //! the one that it replaced. A listed object is believed if it is of the archive's log.

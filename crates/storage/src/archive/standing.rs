@@ -13,6 +13,7 @@ use std::{fmt, io};
 
 use sennit_wire::{Generation, Index, Lane, Origin, Position, Stream, Wire};
 
+use super::reader::unless_lost;
 use super::writer::SECOND_COPY;
 use super::{Bucket, Marker, Object, RegionFolder, legacy, sortable};
 
@@ -174,8 +175,7 @@ pub(super) fn under(marker: Marker, names: &[String]) -> impl Iterator<Item = La
 pub(super) fn exists(bucket: &dyn Bucket, path: &str) -> io::Result<bool> {
     match bucket.get(path, Some(0..1)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
-        _ => Ok(true),
+        result => unless_lost(result).map(|_| true),
     }
 }
 

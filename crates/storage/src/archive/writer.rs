@@ -93,7 +93,7 @@ pub fn upload(
     output.bytes.extend_from_slice(&trailer);
     output.bytes.extend_from_slice(&(trailer.len() as u32).to_le_bytes());
 
-    put_and_verify(bucket, &reader.folder.path_of(last.stream, &object), output.bytes.into())?;
+    put_once(bucket, &reader.folder.path_of(last.stream, &object), output.bytes.into())?;
     Ok(Upload { object, newest: added, archive: archive.id, earlier })
 }
 
@@ -113,14 +113,19 @@ pub(super) fn checked(bytes: Bytes) -> Option<Bytes> {
     (sum == checksum(&body)).then_some(body)
 }
 
-/// What fails is deleted if possible, so `path` must be one that nothing refers to.
 pub(super) fn put_and_verify(bucket: &dyn Bucket, path: &str, bytes: Bytes) -> io::Result<()> {
     bucket.put(path, bytes.clone())?;
-    let verified = bucket.get(path, None).and_then(|stored| match stored == bytes {
-        true => Ok(()),
-        false => Err(damaged(path)),
-    });
-    verified.inspect_err(|_| drop(bucket.delete(path)))
+    verify(bucket, path, &bytes)
+}
+
+/// The same, and deletes what fails. A deletion may take effect late, so `path` must never be put again.
+fn put_once(bucket: &dyn Bucket, path: &str, bytes: Bytes) -> io::Result<()> {
+    bucket.put(path, bytes.clone())?;
+    verify(bucket, path, &bytes).inspect_err(|_| drop(bucket.delete(path)))
+}
+
+fn verify(bucket: &dyn Bucket, path: &str, bytes: &Bytes) -> io::Result<()> {
+    if bucket.get(path, None)? == bytes { Ok(()) } else { Err(damaged(path)) }
 }
 
 pub(super) fn damaged(path: &str) -> io::Error {
@@ -242,8 +247,8 @@ pub(super) fn is_full(error: &io::Error) -> bool {
 /// A restore can do nothing without a lane's manifest, and there is no disk left by then to repair it from.
 fn put_twice(bucket: &dyn Bucket, path: &str, body: Bytes) -> io::Result<()> {
     let bytes = checksummed(body);
-    put_and_verify(bucket, path, bytes.clone())?;
-    put_and_verify(bucket, &format!("{path}{SECOND_COPY}"), bytes)
+    put_once(bucket, path, bytes.clone())?;
+    put_once(bucket, &format!("{path}{SECOND_COPY}"), bytes)
 }
 
 /// Whether one of a manifest's two copies is there, and passes its checksum.
@@ -299,9 +304,9 @@ fn read_newest(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<Optio
 fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::Result<Option<Bytes>> {
     let mut error = None;
     for path in names.iter().rev().map(|name| format!("{folder}/{name}")) {
-        match checked(bucket.get(&path, None)?) {
-            Some(body) => return Ok(Some(body)),
-            None => error = Some(damaged(&path)),
+        match bucket.get(&path, None).and_then(|bytes| checked(bytes).ok_or_else(|| damaged(&path))) {
+            Err(damage) if damage.kind() == io::ErrorKind::InvalidData => error = Some(damage),
+            result => return result.map(Some),
         }
     }
     error.map_or(Ok(None), Err)

@@ -98,6 +98,11 @@ impl World {
         self.bucket_readers = nodes;
     }
 
+    /// Every listing by these nodes fails, as with credentials that lack that right.
+    pub fn refuse_listings(&mut self, nodes: Vec<NodeId>) {
+        self.without_listings = nodes;
+    }
+
     /// These nodes do not see the bucket, as if it were a folder that they had not mounted.
     pub fn hide_bucket_from(&mut self, nodes: Vec<NodeId>) {
         self.without_bucket = nodes;
@@ -214,6 +219,7 @@ impl World {
             fault,
             limit: self.bucket_limit,
             unwritable: if self.bucket_readers.contains(&id) { Some("") } else { self.unwritable },
+            may_list: !self.without_listings.contains(&id),
             random,
             checks,
             read: Mutex::default(),
@@ -299,6 +305,7 @@ struct Faulty<'a> {
     fault: BucketFault,
     limit: Option<usize>,
     unwritable: Option<&'static str>,
+    may_list: bool,
     random: Mutex<Rng>,
     checks: Option<&'a Archives>,
     read: Mutex<Vec<String>>,
@@ -381,6 +388,9 @@ impl Bucket for Faulty<'_> {
 
     fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
         self.may_fail()?;
+        if !self.may_list {
+            return Err(io::Error::other("the listing is refused"));
+        }
         let mut deleted = self.deleted.lock().expect("nothing panicked");
         let passed =
             deleted.paths.range(format!("{folder}/{}", after.min(end))..format!("{folder}/{end}")).count();

@@ -96,6 +96,7 @@ pub struct World {
     without_bucket: Vec<NodeId>,
     /// The nodes that cannot write to the bucket.
     bucket_readers: Vec<NodeId>,
+    without_listings: Vec<NodeId>,
     deleted_objects: std::sync::Mutex<bucket::DeleteMarkers>,
     bucket_limit: Option<usize>,
     unwritable: Option<&'static str>,
@@ -197,6 +198,7 @@ impl World {
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
             bucket_readers: Vec::new(),
+            without_listings: Vec::new(),
             deleted_objects: Default::default(),
             bucket_limit: None,
             unwritable: None,

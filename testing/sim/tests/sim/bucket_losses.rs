@@ -2036,6 +2036,21 @@ fn a_lane_is_backed_up_though_its_head_can_only_read_the_bucket() {
     }
 }
 
+/// BUG-3343.
+#[test]
+fn a_lane_is_backed_up_though_its_head_cannot_list_the_bucket() {
+    let mut world = world_with(Shape::of(&[4], 1, 1), None);
+    let mut appends = append(&mut world, 20);
+    await_uploads(&mut world);
+    world.refuse_listings(vec![world.replicas(EAST, STREAM.lane)[0]]);
+    appends.extend(append(&mut world, 20));
+    world.run_for(60 * SECOND);
+    world.refuse_listings(Vec::new());
+    world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+    await_uploads(&mut world);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+}
+
 /// Each move would delay appends, and none may wait for the bucket.
 #[test]
 fn no_lane_moves_when_the_bucket_fails_for_every_node() {

@@ -14,6 +14,9 @@ pub(super) struct AccessMonitor {
     pub reads: Failures,
     /// Knocks, manifests and objects.
     pub writes: Failures,
+    /// A head must also list and delete. Its uploads show nothing of that, so they end no run of these failures.
+    pub surveys: Failures,
+    pub manifests: Failures,
 }
 
 /// The first and the last of an unbroken run of failures.
@@ -22,7 +25,8 @@ pub(super) struct Failures(Option<(Time, Time)>);
 
 impl AccessMonitor {
     pub fn verdict(&self, now: Time) -> BucketAccess {
-        match self.reads.duration(now).max(self.writes.duration(now)) {
+        let all = [&self.reads, &self.writes, &self.surveys, &self.manifests];
+        match all.into_iter().map(|it| it.duration(now)).fold(Duration::ZERO, Duration::max) {
             failing if failing >= BUCKET_LACK_DELAY => BucketAccess::Lacking,
             failing if failing >= BUCKET_DOUBT_DELAY => BucketAccess::Doubtful,
             _ => BucketAccess::Working,

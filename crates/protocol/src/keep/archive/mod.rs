@@ -198,11 +198,18 @@ impl Archiver {
 
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         let has_succeeded = !matches!(outcome, BucketOutcome::Failed);
+        let is_manifest = self.archivists.values().any(|it| it.is_writing(ticket));
         if self.marker.running == Some(ticket) {
             self.access.reads.record(ctx.now, has_succeeded && ctx.store.marker().is_present());
-        } else if self.uploader.is_writing(ticket) || self.archivists.values().any(|it| it.is_writing(ticket))
-        {
+        } else if self.uploader.is_writing(ticket) || is_manifest {
             self.access.writes.record(ctx.now, has_succeeded);
+        }
+        // A job that did not find the marker got no further, and `reads` shows when that is over.
+        let is_excused = has_succeeded || !ctx.store.marker().is_present();
+        if is_manifest {
+            self.access.manifests.record(ctx.now, is_excused);
+        } else if self.surveyor.is_running(ticket) {
+            self.access.surveys.record(ctx.now, is_excused);
         }
         let uploaded = self.uploader.handle_outcome(ctx, ticket, outcome);
         self.marker.handle_outcome(ctx, ticket);

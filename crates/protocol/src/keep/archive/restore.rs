@@ -88,7 +88,7 @@ impl Backup {
         Ok(Self::read_all(bucket)?.into_iter().flatten().collect())
     }
 
-    /// For each region's folder: its backup, or else the first lane that has no manifest there.
+    /// For each region's folder: its backup, or else the first lane that has no intact manifest there.
     pub fn read_all(bucket: &dyn Bucket) -> io::Result<Vec<Result<Self, (RegionFolder, Lane)>>> {
         let folders = bucket.folders()?;
         let folders = folders.iter().filter_map(|name| RegionFolder::parse(name));
@@ -99,7 +99,12 @@ impl Backup {
         let mut manifests = Vec::<LaneManifest>::new();
         while manifests.first().is_none_or(|first| manifests.len() <= first.layout.lanes.into()) {
             let lane = Lane(manifests.len() as u16);
-            let Some(bytes) = read_manifest(bucket, folder, lane)? else { return Ok(Err((folder, lane))) };
+            let bytes = match read_manifest(bucket, folder, lane) {
+                // Another region's backup in the same bucket may be whole.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+                result => result?,
+            };
+            let Some(bytes) = bytes else { return Ok(Err((folder, lane))) };
             manifests.push(LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
         }
         Ok(Ok(Self { folder, manifests, intact_ends: BTreeMap::new(), accepts_loss: false }))

@@ -132,6 +132,10 @@ impl Surveyor {
         self.has_heard_all = hear_verdicts(ctx, &mut self.silent_since);
     }
 
+    pub fn is_running(&self, ticket: Ticket) -> bool {
+        self.lanes.values().any(|survey| survey.running.is_some_and(|(awaited, _)| awaited == ticket))
+    }
+
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
         for survey in self.lanes.values_mut() {
             let Some((_, began)) = survey.running.take_if(|(awaited, _)| *awaited == ticket) else {
