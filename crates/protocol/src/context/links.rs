@@ -2,7 +2,7 @@
 //!
 //! | | Through | The contract |
 //! |---|---|---|
-//! | Sending | [`NodeContext::send`] | It never waits or fails. The message's kind gives its [`Channel`], and no channel queues behind another. A message to this node itself arrives in the same round. |
+//! | Sending | [`NodeContext::send`] | It never waits or fails. The message's kind gives its [`Channel`], and no channel queues behind another. A message to this node itself arrives in the same round. Inside a region, most go [round a cut link](super::detours). |
 //! | Room | [`Scheduler::may_send`](crate::flow::Scheduler::may_send) | Background work asks before it sends. Everything else is bounded by its own window. |
 //! | Progress | [`Links::silent_since`] | A role that waits for an answer counts its wait from when a slow message last moved. |
 //! | Order | [`LinkEvent::Reset`] | Each channel delivers in order, or both ends hear that it was reset. A full queue drops no single message. |
@@ -226,6 +226,7 @@ impl NodeContext {
         if to == self.setup.me.node {
             self.flow.links.loopback.push_back(message);
         } else {
+            let (to, message) = self.route(to, message);
             let timing = match self.map.nodes.contains_key(&to) {
                 true => self.flow.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
                 false => Timing::default(),

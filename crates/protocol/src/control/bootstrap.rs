@@ -113,7 +113,7 @@ impl Controller {
 
     /// The nodes that must promise before there can be a new controller.
     pub(super) fn required(&self, ctx: &NodeContext, map: &ClusterMap) -> BTreeSet<NodeId> {
-        let mut nodes = Self::everyone(ctx, map);
+        let mut nodes = ctx.region_nodes(map);
         nodes.retain(|node| !self.pending.forgotten.contains(node));
         let count = nodes.len();
         // An excluded node that has come back may know more than the others.

@@ -100,18 +100,6 @@ impl Controller {
         ctx.knows_of_records() || self.leader(ctx).is_some()
     }
 
-    /// Every node of the region that the cluster file or the map knows of, less the forgotten.
-    fn everyone(ctx: &NodeContext, map: &ClusterMap) -> BTreeSet<NodeId> {
-        let listed = ctx
-            .setup
-            .cluster
-            .nodes()
-            .filter(|(origin, _)| *origin == ctx.setup.origin)
-            .map(|(_, node)| node.id);
-        let known = listed.chain(map.nodes.keys().copied());
-        known.filter(|node| !map.is_forgotten(*node)).collect()
-    }
-
     pub fn is_heartbeat_due(&self, now: Time) -> bool {
         now >= self.heartbeat_at
     }
@@ -164,7 +152,7 @@ impl Controller {
         let mut nodes = match leader {
             _ if self.divergence.is_stopped() => BTreeSet::new(),
             Some(_) => members.collect(),
-            None => Self::everyone(ctx, &ctx.map),
+            None => ctx.region_nodes(&ctx.map),
         };
         nodes.extend(self.divergence.nodes());
         for node in nodes {

@@ -5,6 +5,7 @@
 mod archive;
 mod atomic;
 mod controller;
+mod detour;
 mod head;
 mod history;
 mod io;
@@ -27,6 +28,7 @@ pub(crate) use self::controller::{
     BucketAccess, Heartbeat, LinkBacklog, NodeHealth, PrefetchStatus, Probe, Promise, RaftEntry, RaftMessage,
     ReplicaStatus, SyncTime, Vitals, Work,
 };
+pub use self::detour::{Detour, DetourMessage};
 pub use self::head::HeadMessage;
 pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};
 pub use self::history::HistoryMessage;
@@ -75,6 +77,7 @@ pub enum Message {
     Settings(SettingsMessage),
     /// Several messages between replicas or heads, in order.
     Lanes(Vec<LaneMessage>),
+    Detour(Box<Detour>),
 }
 
 /// Messages that should share a connection, so that small urgent ones never queue behind large ones.
@@ -139,9 +142,11 @@ impl PeerMessage {
                 | HeadMessage::ShardQuery { .. }
                 | HeadMessage::ShardUnknown { .. },
             ) => Some(self.message),
+            Message::Detour(ref detour) if detour.body.is_for_any_uuid() => Some(self.message),
             Message::Replica(..)
             | Message::Head(..)
             | Message::Lanes(_)
+            | Message::Detour(_)
             | Message::History(_)
             | Message::Archive(_)
             | Message::Settings(_)
@@ -152,6 +157,7 @@ impl PeerMessage {
             Message::Replica(..)
             | Message::Head(..)
             | Message::Lanes(_)
+            | Message::Detour(_)
             | Message::History(_)
             | Message::Archive(_)
             | Message::Settings(_) => {
@@ -218,6 +224,7 @@ impl Message {
             }
             Message::Replica(..) | Message::Head(..) | Message::Lanes(_) => Channel::Data,
             Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
+            Message::Detour(detour) => detour.body.channel(),
             Message::Shipping(message) => message.channel(),
             Message::ShippingBatch(batch) => {
                 batch.items.first().map_or(Channel::Control, ShippingMessage::channel)

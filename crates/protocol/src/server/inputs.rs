@@ -34,12 +34,9 @@ impl Server {
                     self.ctx.flow.scheduler.handle_timing(now.time, from, message.timing);
                 }
                 self.ctx.flow.links.handle_message(now.time, from, &message);
-                let Some(message) = message.open(self.ctx.region_uuid()) else { return };
-                if self.controller.is_founding_superseded(&self.ctx, &message) {
-                    self.forget_founding();
-                }
-                if self.controller.accepts(&mut self.ctx, from, &message) {
-                    self.handle_message(from, message);
+                self.ctx.flow.detours.record_heard(now.time, from);
+                if let Some(message) = message.open(self.ctx.region_uuid()) {
+                    self.receive(from, message);
                 }
             }
             Input::Link(node, event) => self.handle_link(node, event),
@@ -75,6 +72,16 @@ impl Server {
         }
     }
 
+    /// For a message of another node's, whichever way it has come.
+    fn receive(&mut self, from: NodeId, message: Message) {
+        if self.controller.is_founding_superseded(&self.ctx, &message) {
+            self.forget_founding();
+        }
+        if self.controller.accepts(&mut self.ctx, from, &message) {
+            self.handle_message(from, message);
+        }
+    }
+
     fn handle_link(&mut self, node: NodeId, event: LinkEvent) {
         let ctx = &mut self.ctx;
         match event {
@@ -96,7 +103,10 @@ impl Server {
                 ctx.known.regions.paths.handle_bulk(ctx.now, node);
             }
             LinkEvent::Closed => {
-                self.controller.handle_down(node);
+                // A firewall refuses connections as a dead process does.
+                if !ctx.flow.detours.is_behind_cut(ctx.now, node) {
+                    self.controller.handle_down(node);
+                }
                 ctx.known.regions.paths.handle_down(node);
                 self.mirrors.handle_down(node);
                 self.history.handle_down(ctx, node);
@@ -131,6 +141,11 @@ impl Server {
             Message::Head(lane, message) => self.handle_head_message(lane, message),
             Message::Lanes(parts) => {
                 parts.into_iter().for_each(|part| self.handle_message(from, part.into()))
+            }
+            Message::Detour(detour) => {
+                if let Some((from, message)) = ctx.handle_detour(from, detour) {
+                    self.receive(from, message);
+                }
             }
             Message::History(message) => self.history.handle(ctx, from, message),
             Message::Archive(message) => self.archiver.handle(ctx, &self.replicas, from, message),

@@ -149,6 +149,7 @@ impl Server {
             stream_users: Default::default(),
             flow: Flow {
                 links: Default::default(),
+                detours: Default::default(),
                 interval: Interval::new(now, tuning.round),
                 scheduler: Scheduler::default(),
                 disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),

@@ -190,6 +190,7 @@ impl Server {
         ctx.flow.scheduler.tick(ctx.now);
         self.senders.tick(ctx.now);
         self.handovers.tick(ctx.now);
+        ctx.tick_detours();
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));

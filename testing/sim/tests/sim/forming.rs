@@ -103,13 +103,14 @@ fn exclude_after_goes_on_without_a_node_whose_disk_hangs() {
     }
 }
 
-/// BUG-364. The third node hears both, so it waits for nobody.
+/// BUG-364. The third node hears both, so it waits for nobody. It cannot pass on a request for a detour.
 #[test]
 fn status_names_the_node_that_the_lowest_one_waits_for() {
     let mut world = World::healthy(Shape::of(&[3], 2, 2));
     let nodes = world.nodes_of(EAST);
     nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
     world.cut(Party::Node(nodes[1]), Party::Node(nodes[0]));
+    world.cut(Party::Node(nodes[2]), Party::Node(nodes[1]));
     nodes.iter().for_each(|node| world.start(*node));
     world.run_for(5 * SECOND);
     let status = world.status();

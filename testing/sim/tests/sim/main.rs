@@ -11,6 +11,7 @@ mod buckets;
 mod catch_up;
 mod clocks;
 mod costs;
+mod cut_links;
 mod cut_nodes;
 mod deployment;
 mod diagnostics;

@@ -1,0 +1,123 @@
+//! Promises 7 and 8 hold while any one link inside a region stays cut, in one direction or both.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{Death, Party, Shape, World};
+use sennit_wire::{Lane, NodeId, Origin};
+
+const EAST: Origin = Origin(0);
+const SECOND: Duration = Duration::from_secs(1);
+const SHARDS: [u32; 6] = [0, 1, 2, 3, 4, 5];
+
+/// Each of east's nodes heads a lane.
+fn cluster(nodes: u16) -> World {
+    World::healthy(Shape::of(&[nodes, 3], 6, 6))
+}
+
+fn cut(world: &mut World, from: NodeId, to: NodeId, is_both_ways: bool) {
+    world.cut(Party::Node(from), Party::Node(to));
+    if is_both_ways {
+        world.cut(Party::Node(to), Party::Node(from));
+    }
+}
+
+/// Atomic and keyed appends of each region are acknowledged and read in both within 2 s, time after time.
+fn assert_serves(world: &mut World, rounds: usize, case: &str) {
+    let sessions = Vec::from_iter(world.regions().into_iter().map(|region| world.new_session(region)));
+    let readers =
+        Vec::from_iter(sessions.iter().map(|it| world.read(*it, &SHARDS, Start::Oldest, Until::Forever)));
+    for round in 0..rounds {
+        let mut appends = Vec::new();
+        for &session in &sessions {
+            appends.push(world.append(session, &SHARDS));
+            appends.extend(SHARDS.map(|shard| world.append_keyed(session, &[shard])));
+        }
+        world.run_for(2 * SECOND);
+        for append in appends {
+            let is_read = readers.iter().all(|it| world.reading(*it).delivered.contains(&append));
+            assert!(
+                is_read && world.acknowledged_stamp(append).is_some(),
+                "{case}, round {round}:\n{}",
+                world.status()
+            );
+        }
+    }
+}
+
+fn cut_and_serve(nodes: u16, from: u16, to: u16, is_both_ways: bool) {
+    let mut world = cluster(nodes);
+    cut(&mut world, NodeId(from), NodeId(to), is_both_ways);
+    world.run_for(2 * SECOND);
+    assert_serves(&mut world, 8, &format!("n{from} > n{to} of {nodes}, both ways: {is_both_ways}"));
+}
+
+/// BUG-3121. Node 0 heads the epoch lane.
+#[test]
+fn a_region_serves_though_two_heads_that_share_no_lane_are_cut_apart() {
+    for (from, to, is_both_ways) in [(0, 3, true), (0, 3, false), (3, 0, false), (1, 4, true)] {
+        cut_and_serve(6, from, to, is_both_ways);
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_region_serves_whichever_link_is_cut() {
+    for nodes in [3, 5] {
+        for (one, other) in (0..nodes).flat_map(|one| (0..one).map(move |other| (one, other))) {
+            cut_and_serve(nodes, one, other, true);
+            cut_and_serve(nodes, one, other, false);
+            cut_and_serve(nodes, other, one, false);
+        }
+    }
+}
+
+/// BUG-3121.
+#[test]
+fn a_dead_clients_append_ends_though_its_heads_are_cut_apart() {
+    let mut world = cluster(6);
+    let [one, other] = [1, 4].map(|lane| world.replicas(EAST, Lane(lane))[0]);
+    let is_reserved = |world: &World| {
+        let reports = [one, other].map(|node| world.server(node).unwrap().report());
+        reports.iter().flat_map(|it| &it.replicas).any(|it| !it.reservations.is_empty())
+    };
+    let client = world.new_client(EAST);
+    let session = world.new_session_on(client);
+    world.append(session, &[1, 4]);
+    world.run_until("a reservation", |world| is_reserved(world));
+    cut(&mut world, one, other, true);
+    world.kill_client(client);
+    world.run_for(2 * SECOND);
+    assert!(!is_reserved(&world));
+}
+
+#[test]
+fn a_detour_outlives_any_relay_and_ends_at_the_heal() {
+    let mut world = cluster(6);
+    cut(&mut world, NodeId(0), NodeId(3), true);
+    for relay in [1, 2, 4, 5].map(NodeId) {
+        world.run_for(2 * SECOND);
+        world.crash(relay);
+        assert_serves(&mut world, 1, &format!("without n{relay}"));
+        world.start(relay);
+    }
+    world.mend_all();
+    world.run_for(2 * SECOND);
+    let detours =
+        world.count_messages(|it| matches!(it.peer(), Some(sennit_protocol::messages::Message::Detour(_))));
+    assert_serves(&mut world, 1, "after the heal");
+    assert_eq!(detours.count(), 0);
+}
+
+/// BUG-3122. Node 0 gathers the promises.
+#[test]
+fn a_region_recovers_from_a_power_cut_though_a_link_to_its_lowest_node_is_cut() {
+    for (from, to, is_both_ways) in [(0, 4, true), (0, 4, false), (4, 0, false)] {
+        let mut world = cluster(5);
+        world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+        cut(&mut world, NodeId(from), NodeId(to), is_both_ways);
+        world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+        world.run_for(3 * SECOND);
+        assert_serves(&mut world, 3, &format!("n{from} > n{to}, both ways: {is_both_ways}"));
+    }
+}
