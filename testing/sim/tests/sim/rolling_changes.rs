@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_protocol::Tuning;
 use sennit_sim::{AppendId, SessionId, Shape, World};
-use sennit_wire::{NodeId, Origin};
+use sennit_wire::{AdminCommand, NodeId, Origin};
 
 const EAST: Origin = Origin(0);
 const MS: Duration = Duration::from_millis(1);
@@ -61,6 +61,38 @@ rolls! {
     memories_roll: remembered = [1, 1 << 16], remembered_tags = [1, 1 << 20];
     keys_roll: key_window = [60 * SECOND, 3600 * SECOND], max_keys = [200, 12_000_000];
     thresholds_roll: relay_above_bytes_per_s = [0, u64::MAX], unsynced_copy_bytes = [1, 1 << 30];
+}
+
+/// BUG-3141.
+#[test]
+fn lanes_shrink_when_replicas_is_lowered_and_a_node_can_then_be_drained() {
+    let shape = Shape::of(&[5], 2, 2);
+    let tuning = shape.tuning.clone();
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let entries = world.append_in_turn(session, 0, 5);
+    for replicas in [5, 3] {
+        world.set_tuning(Tuning { replicas, ..tuning.clone() });
+        // The leader's value is in force, and it restarts last.
+        let mut nodes = world.nodes_of(EAST);
+        nodes.sort_by_key(|node| world.server(*node).unwrap().report().controller.leader == Some(*node));
+        for node in nodes {
+            world.crash(node);
+            world.start(node);
+            world.run_for(SECOND);
+            world.outwait(|world| world.status().problems.pop());
+        }
+        assert_eq!(
+            Vec::from_iter(world.status().lanes.iter().map(|it| it.replicas.len() as u8)),
+            [replicas; 2]
+        );
+    }
+    for node in [3, 4] {
+        world.order(EAST, AdminCommand::Drain(NodeId(node)));
+        let name = world.status().nodes.swap_remove(node.into()).name;
+        world.outwait(|world| (!world.status().is_drained(&name)).then(|| world.status().to_string()));
+    }
+    assert_eq!(world.replay(EAST, &[0]), entries);
 }
 
 /// BUG-1611. Between two crashes every lane is whole and serving.

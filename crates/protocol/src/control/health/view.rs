@@ -101,7 +101,7 @@ impl ClusterView<'_> {
     }
 
     pub fn is_full(&self, placement: &Placement) -> bool {
-        placement.replica_set.members.len() == usize::from(self.ctx.setup.tuning.replicas)
+        placement.replica_set.members.len() >= usize::from(self.ctx.setup.tuning.replicas)
     }
 
     /// Whether the lane is not in the middle of a move or a repair.

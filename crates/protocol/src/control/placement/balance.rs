@@ -115,6 +115,14 @@ impl Balance {
         candidates.min_by_key(rank).copied()
     }
 
+    /// The follower that a lane can best do without, once `replicas` has been lowered.
+    pub fn surplus_seat(&self, map: &ClusterMap, placement: &Placement) -> usize {
+        let utilisation = self.loads.utilisation(map);
+        let rank = |node| (map.zone_clashes(node, &placement.without(node)), utilisation.of(node) as u64);
+        let surplus = placement.nodes().enumerate().skip(1).max_by_key(|(_, node)| rank(*node));
+        surplus.expect("`replicas` is at least 1").0
+    }
+
     /// Gives the seats to these members. Those that stay keep theirs, with its duties, unless one must be the head.
     pub fn seat(
         &self,

@@ -421,8 +421,11 @@ impl Planner {
             true => !self.is_willing(view, map, it.node),
             false => !view.fit.contains(&it.node),
         };
-        if members == *present
-            && view.is_stable(lane, placement)
+        let is_at_rest = members == *present && view.is_stable(lane, placement);
+        if is_at_rest && members.len() > wanted {
+            let unfit = members.iter().position(should_go);
+            members.remove(unfit.unwrap_or_else(|| self.balance.surplus_seat(map, placement)));
+        } else if is_at_rest
             && let Some(unfit) = members.iter().position(should_go)
             && let Some(recruit) = self.balance.recruit(view, map, lane, &members, false)
         {
@@ -550,7 +553,8 @@ impl Planner {
             Some(heartbeat) if heartbeat.health.leaving => "is stopping, or has diverged",
             Some(_) if !map.is_serving(member.node) => "is draining",
             Some(_) if !self.is_willing(view, map, member.node) => "has a full disk",
-            Some(_) => "is set aside as slow",
+            Some(_) if map.set_aside.contains(&member.node) => "is set aside as slow",
+            Some(_) => "is one replica too many",
         }
     }
 }
