@@ -10,4 +10,4 @@ The tests had passed because all of their restarts took less than the 5 s of lag
 **Fix.** The recipe now founds the new region after the last restart. Since 2027-01-09, `admin found` refuses to go earlier, and names each running node whose cluster file lacks the region.
 A node that is down is not checked. If it returns with the old file, `status` names it.
 
-**Test.** The audit's drill `new_region` follows the new order, and waits 3 s after each restart.
+**Tests.** `a_region_is_founded_only_once_all_know_of_it_and_status_then_needs_the_new_file`, and mutant 2605. The audit's drill `new_region` follows the new order, and waits 3 s after each restart.

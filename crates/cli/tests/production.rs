@@ -33,11 +33,15 @@ impl Site {
         let mut site = Self { folder, address, admin: String::new(), node: None, _lease: lease };
         site.succeed("", &format!("init --dir . --shards 8 east={}", site.address));
         site.admin = site.read("admin.token").trim().into();
+        site.run_alone("east-1");
+        site
+    }
+
+    fn run_alone(&self, node: &str) {
         let extra = "log = 'json'\nhttp_listen = '127.0.0.1:0'\nkafka_listen = '127.0.0.1:0'\n\
              tuning = { replicas = 1, min_replicas = 1 }\n";
-        let config = extra.to_owned() + &site.read("east-1/node.toml");
-        fs::write(site.folder.path().join("east-1/node.toml"), config).unwrap();
-        site
+        let file = format!("{node}/node.toml");
+        self.write(&file, &(extra.to_owned() + &self.read(&file)));
     }
 
     /// Starts the node after a shell command, which may lower its limits.
@@ -81,6 +85,18 @@ impl Site {
 
     fn exit_status(&mut self) -> Option<ExitStatus> {
         self.node.as_mut()?.try_wait().unwrap()
+    }
+
+    fn await_problem(&self, words: &str, problem: &str) {
+        eventually(|| {
+            let output = self.run(&self.admin, words);
+            (!output.status.success() && String::from_utf8_lossy(&output.stdout).contains(problem))
+                .then_some(())
+        })
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.folder.path().join(name), text).unwrap()
     }
 
     fn read(&self, name: &str) -> String {
@@ -154,6 +170,54 @@ fn mistaken_commands_change_no_file_and_secrets_stay_private() {
     for secret in ["authority.key", "admin.token", "east-1/node.key", "far-1/node.key"] {
         assert_eq!(fs::metadata(site.folder.path().join(secret)).unwrap().permissions().mode() & 0o077, 0);
     }
+}
+
+/// BUG-3143.
+#[test]
+fn status_is_unhealthy_while_a_node_refuses_a_new_file() {
+    let mut site = Site::new();
+    site.start(":");
+    for (file, name) in [("tokens.toml", "tokens.toml"), ("east-1/node.pem", "certificate")] {
+        let sound = site.read(file);
+        site.write(file, "mistake");
+        site.await_problem("status", &format!("east-1 has refused its new {name}"));
+        site.write(file, &sound);
+        site.succeed(&site.admin, "status --wait 60");
+    }
+}
+
+/// Ends a process even if its test fails.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+/// BUG-2605 and BUG-3142.
+#[test]
+fn a_region_is_founded_only_once_all_know_of_it_and_status_then_needs_the_new_file() {
+    let (mut site, (address, _lease)) = (Site::new(), lease_address());
+    site.start(":");
+    site.succeed(&site.admin, "topic create orders --shards 2");
+    site.write("before.toml", &site.read("cluster.toml"));
+    let config = site.succeed("", &format!("add-node south {address}"));
+    site.run_alone("south-1");
+    let mut south = Command::new(SENNIT);
+    south.args(["node", "--config", &config]).current_dir(&site.folder).stderr(std::process::Stdio::null());
+    let _south = Running(south.spawn().unwrap());
+    let refusal = String::from_utf8(site.run(&site.admin, "admin found --region south").stderr).unwrap();
+    assert!(refusal.contains("give east-1 the new cluster file"), "{refusal}");
+
+    drop(site.node.take().map(Running));
+    site.spawn(":", File::create(site.folder.path().join("log")).unwrap().into());
+    site.succeed(&site.admin, "status --cluster before.toml --wait 60");
+    site.succeed(&site.admin, "admin found --region south");
+    site.succeed(&site.admin, "append --region south --topic orders hello");
+    site.succeed(&site.admin, "status --wait 60");
+    site.await_problem("status --cluster before.toml", "a region that this cluster file lacks");
 }
 
 /// BUG-1905.

@@ -12,11 +12,13 @@ pub struct Report {
     pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
-    /// These six are filled in by the process around the protocol.
+    /// These seven are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
     pub peak_rss_bytes: u64,
     pub files: Vec<FileSetting>,
+    /// Those of its files that have changed since it started, and that it cannot take up.
+    pub refused_files: Vec<String>,
     /// For each node that turns this one away for its version: its region, and the version that it speaks.
     pub other_versions: Vec<(Origin, u32)>,
     pub twins: Vec<TwinReport>,

@@ -350,7 +350,13 @@ impl Status {
         }
         let living: Vec<_> = regions.iter().filter(|region| !is_retired(region.origin)).collect();
         twins::describe(&living, &mut status);
+        if living.iter().any(|region| region.knows_unlisted_region()) {
+            status
+                .problems
+                .push("the cluster has a region that this cluster file lacks; use a newer one".into());
+        }
         status.problems.extend(settings::unset_regions(&living));
+        status.problems.extend(settings::refused_files(&living));
         status.problems.extend(settings::differing_files(&living));
         status.warnings.extend(status.describe_upgrade());
         status.judge();

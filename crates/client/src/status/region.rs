@@ -88,6 +88,12 @@ impl<'a> RegionReports<'a> {
         self.members().filter(|(_, report)| is_cut_off(report)).map(|(name, _)| name).collect()
     }
 
+    /// Whether some living region has been founded that the asker's cluster file lacks, and so could not be asked.
+    pub fn knows_unlisted_region(&self) -> bool {
+        let mut views = self.reports().flat_map(|report| &report.regions);
+        views.any(|it| it.met && self.cluster.region(it.origin).is_none() && !self.has_retired(it.origin))
+    }
+
     pub fn has_retired(&self, origin: Origin) -> bool {
         self.views_of(origin).any(|view| view.retired)
     }
@@ -158,6 +164,12 @@ impl<'a> RegionReports<'a> {
                 problems.push(format!("{} is down{aside}", node.name));
             } else if !node.forgotten && !self.has_joined(info.id) {
                 problems.push(format!("{} has not joined {} yet", node.name, self.name));
+            }
+            if node.up && node.forgotten {
+                status.warnings.push(format!(
+                    "{} is running with a forgotten node's id, and will never serve; stop it, and use `sennit add-node`",
+                    node.name
+                ));
             }
             if node.disk_full && node.replicas > 0 {
                 problems.push(format!("{}{REFUSING}", node.name));

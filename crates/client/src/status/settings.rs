@@ -61,6 +61,17 @@ pub(super) fn unset_regions(regions: &[&RegionReports]) -> Vec<String> {
     unset.map(describe).collect()
 }
 
+/// Each node that goes on with its earlier tokens or certificate.
+pub(super) fn refused_files(regions: &[&RegionReports]) -> Vec<String> {
+    let nodes = regions.iter().flat_map(|region| region.members());
+    Vec::from_iter(nodes.flat_map(|(node, report)| {
+        let describe = move |file| {
+            format!("{node} has refused its new {file}, and goes on with the old; its log says why")
+        };
+        report.refused_files.iter().map(describe)
+    }))
+}
+
 /// Each node whose files say something else than most of those that they must agree with.
 pub(super) fn differing_files(regions: &[&RegionReports]) -> Vec<String> {
     let everyone: Vec<_> = regions.iter().flat_map(|region| region.members()).collect();

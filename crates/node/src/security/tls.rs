@@ -25,6 +25,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::config::{Settings, TlsConfig};
 use crate::error::{NodeError, read_text};
 
+/// The first may have fallen between the copying of a certificate and of its key.
+const SIGHTINGS_OF_A_MISTAKE: u32 = 2;
+
 pub struct Tls {
     /// Asks callers for a certificate, and lets in those with none: they may only be clients.
     pub acceptor: TlsAcceptor,
@@ -97,6 +100,10 @@ impl Tls {
         build().map(Some).map_err(blame(&files.key))
     }
 
+    pub fn is_file_refused(&self) -> bool {
+        self.own.last_mistake.lock().1 >= SIGHTINGS_OF_A_MISTAKE
+    }
+
     /// Takes up a renewed certificate. Open connections go on, and files with a mistake in them change nothing.
     pub fn reload(&self) {
         let mut last_mistake = self.own.last_mistake.lock();
@@ -111,8 +118,7 @@ impl Tls {
             Err(mistake) => {
                 let mistake = mistake.to_string();
                 let sightings = if last_mistake.0 == mistake { last_mistake.1.saturating_add(1) } else { 1 };
-                // The first may have fallen between the copying of the two files.
-                if sightings == 2 {
+                if sightings == SIGHTINGS_OF_A_MISTAKE {
                     tracing::error!(mistake, "keeping the certificate as it was");
                 }
                 *last_mistake = (mistake, sightings);

@@ -192,6 +192,10 @@ impl Tokens {
         FileSetting { file: NodeFile::Tokens, name: "tokens".into(), value }
     }
 
+    pub fn is_file_refused(&self) -> bool {
+        !self.last_logged.lock().is_empty()
+    }
+
     /// Returns whether the tokens have changed. A file with a mistake in it changes nothing.
     pub fn reload(&self) -> bool {
         match self.path.as_deref().map(read_fingerprints) {

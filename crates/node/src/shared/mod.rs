@@ -70,6 +70,11 @@ impl Shared {
     pub fn complete(&self, report: &mut Report) {
         resources::describe(report);
         report.other_versions = self.directory.other_versions();
+        // A mistake's text may quote the file, so only the log has it.
+        report.refused_files.extend(self.tokens.is_file_refused().then(|| "tokens.toml".into()));
+        report
+            .refused_files
+            .extend(self.tls.as_ref().is_some_and(Tls::is_file_refused).then(|| "certificate".into()));
         report.twins = self.peers.twins(&self.directory);
         report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
     }
