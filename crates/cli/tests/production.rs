@@ -172,6 +172,23 @@ fn mistaken_commands_change_no_file_and_secrets_stay_private() {
     }
 }
 
+/// BUG-3144.
+#[test]
+fn a_node_that_is_deleted_from_the_cluster_file_does_not_free_its_id() {
+    let site = Site::new();
+    let before = site.read("cluster.toml");
+    let add = |region: &str, id: u16| {
+        site.succeed("", &format!("add-node {region} 127.0.0.2"));
+        assert!(site.read("cluster.toml").contains(&format!("id = {id}\n")));
+        site.write("cluster.toml", &before);
+    };
+    add("east", 2);
+    fs::remove_file(site.folder.path().join("last-node-id")).unwrap();
+    add("far", 3);
+    fs::remove_dir_all(site.folder.path().join("far-1")).unwrap();
+    add("far", 4);
+}
+
 /// BUG-3143.
 #[test]
 fn status_is_unhealthy_while_a_node_refuses_a_new_file() {

@@ -33,6 +33,7 @@ pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const TOKENS_FILE: &str = "tokens.toml";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 const FOUNDING_FILE: &str = "founding.toml";
+const LAST_ID_FILE: &str = "last-node-id";
 const CONFIG_FILE: &str = "node.toml";
 pub const DATA_FOLDER: &str = "data";
 const AUTHORITY_FILE: &str = "authority.pem";
@@ -124,7 +125,7 @@ pub fn expect_no_cluster(folder: &Path) -> Result<(), NodeError> {
 
 pub fn enlist_all(cluster: &mut Cluster, regions: &[(String, Vec<Site>)]) -> Result<(), String> {
     for (region, sites) in regions {
-        sites.iter().try_for_each(|site| enlist(cluster, region, site).map(drop))?;
+        sites.iter().try_for_each(|site| enlist(cluster, region, site, 0).map(drop))?;
     }
     cluster.check().map_err(|mistake| mistake.0)
 }
@@ -164,18 +165,30 @@ pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeIn
     let folder = cluster_file.parent().unwrap_or(Path::new(""));
     let _lock = lock_file(cluster_file)?;
     let mut cluster = read_cluster(cluster_file)?;
-    let node =
-        enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
+    let node = enlist(&mut cluster, region, site, last_issued_id(folder)?)
+        .map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
     write_node_files(folder, &cluster, &node)?;
     write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
 }
 
-/// Names and numbers a node, and lists it in the cluster.
-fn enlist(cluster: &mut Cluster, region: &str, site: &Site) -> Result<NodeInfo, String> {
+/// A region never takes a forgotten node's id back, and the operator may have deleted that node from the cluster file.
+fn last_issued_id(folder: &Path) -> Result<u16, NodeError> {
+    let path = folder.join(LAST_ID_FILE);
+    if exists(&path)? {
+        return read_text(&path)?.trim().parse().map_err(|error| NodeError::mistake(&path, error));
+    }
+    // Releases up to 0.5.0 kept no such file. They counted from 1, and made a folder for each node.
+    let entries =
+        folder.join(".").read_dir().map_err(|cause| NodeError::Unreadable { path: folder.into(), cause })?;
+    Ok(entries.flatten().filter(|it| it.path().join(CONFIG_FILE).exists()).count() as u16)
+}
+
+/// Names a node, numbers it above `last_id` and all that are listed, and lists it in the cluster.
+fn enlist(cluster: &mut Cluster, region: &str, site: &Site, last_id: u16) -> Result<NodeInfo, String> {
     if region.contains('.') || DnsName::try_from(region).is_err() {
         return Err(format!("the region {region:?} should be named with letters, digits and hyphens"));
     }
-    let last_id = cluster.nodes().map(|(_, node)| node.id.0).max().unwrap_or(0);
+    let last_id = cluster.nodes().map(|(_, node)| node.id.0).fold(last_id, u16::max);
     let id = NodeId(last_id.checked_add(1).ok_or("the cluster has run out of node ids")?);
     let number = |node: &NodeInfo| node.name.strip_prefix(region)?.strip_prefix('-')?.parse::<u32>().ok();
     let name =
@@ -251,6 +264,7 @@ pub fn write_certificate(folder: &Path, cluster: &Cluster, node: &NodeInfo) -> R
 
 fn write_node_files(folder: &Path, cluster: &Cluster, node: &NodeInfo) -> Result<(), NodeError> {
     write_certificate(folder, cluster, node)?;
+    write_file(&folder.join(LAST_ID_FILE), &format!("{}\n", node.id), Secrecy::Public)?;
     let config = NodeConfig {
         tls: Some(tls_files()),
         tokens: Some(Path::new("..").join(TOKENS_FILE)),

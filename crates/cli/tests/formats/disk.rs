@@ -46,6 +46,9 @@ async fn folders_of_this_program_are_read_back_and_written_to() {
     let folders = if is_kept { recorded(&format!("disk-{package}")) } else { scratch.path().join("disk") };
     record(&folders).await;
     fs::write(folders.join(version::SCHEMA_FILE), version::schema(STORE_FORMAT)).unwrap();
+    for protocol in version::PROTOCOLS {
+        fs::write(folders.join(protocol.file), protocol.schema(protocol.newest)).unwrap();
+    }
     read_back_and_write_to(&folders).await;
 }
 

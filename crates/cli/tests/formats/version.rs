@@ -4,8 +4,11 @@
 use std::fs;
 use std::path::Path;
 
-use sennit_protocol::stored;
-use sennit_wire::{Greeting, Header, Hello, Schema, Token, TopicDefinition, Wire, take_number};
+use sennit_protocol::{PeerMessage, stored};
+use sennit_wire::{
+    CLIENT_VERSION, Greeting, Header, Hello, MIN_CLIENT_VERSION, MIN_PEER_VERSION, PEER_VERSION, Request,
+    Response, Schema, Token, TopicDefinition, Wire, take_number,
+};
 
 use crate::{recorded, releases};
 
@@ -20,6 +23,73 @@ fn what_a_release_stored_has_the_same_structure() {
         if let Some(path) = first_difference(&released, &schema(format)) {
             panic!("format {format} differs from that of {release} at {path}; see CONTRIBUTING.md");
         }
+    }
+}
+
+/// Otherwise two programs would agree on a version, and then misread each other (BUG-3144).
+#[test]
+fn messages_have_not_changed_under_a_version_that_a_release_spoke() {
+    // Earlier releases kept no record, and this program speaks none of their versions.
+    const FIRST_RECORDED_VERSION: u32 = 7;
+    for protocol in PROTOCOLS {
+        assert!(protocol.oldest >= FIRST_RECORDED_VERSION);
+        for release in releases().take_while(|it| *it != "0.5.0") {
+            let released =
+                fs::read_to_string(recorded(&format!("disk-{release}")).join(protocol.file)).unwrap();
+            assert!(
+                protocol.agrees_with(&released),
+                "{} of {release} differs; see CONTRIBUTING.md",
+                protocol.file
+            );
+        }
+    }
+}
+
+#[test]
+fn a_changed_message_needs_a_new_version() {
+    for protocol in PROTOCOLS {
+        let changed = |version| protocol.schema(version).replace("variant 1 ", "variant 99 ");
+        assert!(protocol.agrees_with(&protocol.schema(protocol.newest)));
+        assert!(!protocol.agrees_with(&changed(protocol.newest)));
+        assert!(protocol.agrees_with(&changed(protocol.oldest - 1)));
+    }
+}
+
+/// The messages that share a version number.
+pub struct Protocol {
+    /// Kept with each release's folders. Its first line is the newest version that the release spoke.
+    pub file: &'static str,
+    oldest: u32,
+    pub newest: u32,
+    describe: fn(&mut Schema),
+}
+
+pub const PROTOCOLS: [Protocol; 2] = [
+    Protocol {
+        file: "peer-schema.txt",
+        oldest: MIN_PEER_VERSION,
+        newest: PEER_VERSION,
+        describe: PeerMessage::describe,
+    },
+    Protocol {
+        file: "client-schema.txt",
+        oldest: MIN_CLIENT_VERSION,
+        newest: CLIENT_VERSION,
+        describe: <(Request, Response)>::describe,
+    },
+];
+
+impl Protocol {
+    pub fn schema(&self, version: u32) -> String {
+        format!("{version}\n{}", Schema::text_at(version, self.describe))
+    }
+
+    /// Whether this program either refuses that release's version, or has the same messages at it.
+    fn agrees_with(&self, released: &str) -> bool {
+        let version = released.lines().next().unwrap().parse().unwrap();
+        let now = self.schema(version);
+        version < self.oldest
+            || first_difference(released, &now).or(first_difference(&now, released)).is_none()
     }
 }
 
