@@ -14,6 +14,7 @@ from clients import FRANZ, PATIENCE_S, SARAMA, ClientFailed, Record
 from conftest import running
 from wire import API_VERSIONS, GZIP, METADATA, PRODUCE, Connection, batch, one_topic
 
+SASL_HANDSHAKE, SASL_AUTHENTICATE = 17, 36
 SENT = [Record(b"secret", timestamp=1)]
 
 
@@ -60,6 +61,23 @@ def test_grants_apply(secure):
             FRANZ.consume(bootstrap, forbidden, 1, **worker)
 
 
+def test_a_producer_that_may_not_read_gets_its_offsets(secure):
+    """BUG-3063. A retry's offset has to be counted, as has any in a region of over 16 lanes."""
+    topic = secure.create_topic()
+    token = re.search(r"t1\.\S+", secure.run("token", "add", "shop", "--append", topic, "--read", "none"))[0]
+    tls, secret = ssl.create_default_context(cafile=login(secure, token)["authority"]), f"\0token\0{token}".encode()
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        broker = Connection(secure.bootstrap(), tls)
+        broker.call(SASL_HANDSHAKE, 1, b"\0\5PLAIN")
+        if broker.call(SASL_AUTHENTICATE, 0, struct.pack(">i", len(secret)) + secret).take("h") == (0,):
+            break
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    producer = broker.new_producer()
+    assert [broker.produce(topic, batch([b"x"], producer, n)) for n in [0, 1, 1]] == [(0, 0), (0, 1), (0, 1)]
+
+
 def test_a_caller_without_a_token_may_only_send_a_few_small_requests(secure):
     def connect():
         tls = ssl.create_default_context(cafile=login(secure, None)["authority"])
@@ -78,7 +96,7 @@ def test_a_caller_without_a_token_may_only_send_a_few_small_requests(secure):
 
 def test_a_request_that_is_too_large_ends_its_connection(cluster, topic):
     too_many = struct.pack(">hhi", -1, -1, 0) + one_topic(topic, [struct.pack(">ii", 0, -1)] * 20_000)
-    for request in [(METADATA, 1, bytes(1 << 20)), (PRODUCE, 3, bytes(16 << 20)), (PRODUCE, 3, too_many)]:
+    for request in [(METADATA, 1, bytes(1 << 20)), (PRODUCE, 3, bytes(100 << 20)), (PRODUCE, 3, too_many)]:
         broker = Connection(cluster.brokers()["east-1"])
         with suppress(ConnectionError):
             broker.send(*request)

@@ -1,13 +1,18 @@
 """What a producer is told is true: an acknowledged batch is stored, and a refused one is not."""
 
+import gzip
+import json
+import re
 import struct
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 import pytest
 from confluent_kafka import KafkaError, Producer
 
 from conftest import BINARY
 from members import poll_until
-from wire import LATEST, METADATA, PATIENCE_S, Connection, batch, crc32c
+from wire import GZIP, LATEST, METADATA, PATIENCE_S, PRODUCE, Connection, batch, crc32c, one_topic
 
 pytestmark = pytest.mark.skipif(not BINARY, reason="Apache Kafka promises less")
 
@@ -84,3 +89,52 @@ def test_a_batch_that_is_stored_in_part_has_an_unknown_outcome(own_cluster):
     [(_, end)] = Connection(cluster.brokers()["east-1"]).list_offsets(topic, LATEST)
     assert 1 < end < 621
     assert errors == {KafkaError.REQUEST_TIMED_OUT}
+
+
+def produce_together(broker, topic, batches):
+    """Sends a batch for each partition in one request, and returns their codes."""
+    partitions = [struct.pack(">ii", index, len(it)) + it for index, it in enumerate(batches)]
+    answer = broker.call(PRODUCE, 3, struct.pack(">hhi", -1, -1, 30_000) + one_topic(topic, partitions))
+    return [answer.take("ihqq")[1] for _ in answer.partitions()]
+
+
+def test_a_request_may_have_a_backlog_of_many_partitions(cluster):
+    """BUG-3323."""
+    broker = Connection(cluster.brokers()["east-1"])
+    assert produce_together(broker, cluster.create_topic(180), [batch([bytes(100_000)])] * 180) == [0] * 180
+
+
+def test_no_batch_is_refused_for_good_on_account_of_another(cluster):
+    topic, broker = cluster.create_topic(3), Connection(cluster.brokers()["east-1"])
+    bad, good = batch([b"not gzip"], codec=GZIP), batch([b"x"], codec=GZIP, compress=gzip.compress)
+    assert produce_together(broker, topic, [bad, good]) == [KafkaError.INVALID_RECORD, 0]
+    assert produce_together(broker, topic, [bad, bad, good])[2] == KafkaError.NOT_ENOUGH_REPLICAS
+
+
+def test_a_retry_is_known_after_the_limit_on_entries_is_lowered(own_cluster):
+    """BUG-3059. Keyed appends and batches share the cause."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    topic, [node], data = cluster.create_topic(), cluster.description["regions"][0]["nodes"], "x" * 20_000
+
+    def post(path, body="", key=None):
+        request = Request(f"http://{node['http']}/v1/{path}", body.encode(), {"Idempotency-Key": key} if key else {})
+        with urlopen(request, timeout=PATIENCE_S) as answer:
+            return json.load(answer) | {"context": None}
+
+    producer = Connection(node["kafka"]).new_producer()
+    first, second = [batch([b"small", data.encode()], producer, sequence) for sequence in [0, 2]]
+    assert Connection(node["kafka"]).produce(topic, first) == (0, 0)
+    bodies = {"append?shards=0": data, "append/batch?shards=0": json.dumps([{"data": "small"}, {"data": data}])}
+    calls = [(path, body, post("keys")["key"]) for path, body in bodies.items()]
+    answers = [post(*call) for call in calls]
+
+    cluster.file.write_text("max_entry_bytes = 10000\n" + re.sub("max_entry_bytes.*", "", cluster.file.read_text()))
+    cluster.run("fault", "restart", node["name"])
+    cluster.wait_until_healthy()
+    broker = Connection(node["kafka"])
+    assert [broker.produce(topic, it) for it in [first, second]] == [(0, 0), (KafkaError.MSG_SIZE_TOO_LARGE, -1)]
+    assert [post(*call) for call in calls] == answers
+    for path, body in bodies.items():
+        with pytest.raises(HTTPError, match="413"):
+            post(path, body, post("keys")["key"])
+    assert (len(cluster.read(topic)), len(cluster.run("read", "--shard", 0, "--json").splitlines())) == (2, 3)

@@ -140,14 +140,14 @@ impl Session {
 
     /// Begins to append a run, waiting only for room. Runs and entries submitted to one shard keep their order.
     pub async fn submit_run(&self, run: Run) -> PendingRun {
-        let (keys, is_synchronous, (header, encoded)) = (run.keys, run.is_synchronous, run.into_parts());
+        let (terms, is_synchronous, (header, encoded)) = (run.terms, run.is_synchronous, run.into_parts());
         if let Err(error) = self.client.expect_shards(&[header.shard]).await {
             return PendingRun::failed(header, error);
         }
         self.client
             .shared()
             .submit(|machine, now| {
-                machine.submit_placed_run(now, &self.seen, (header, &encoded), keys, is_synchronous)
+                machine.submit_placed_run(now, &self.seen, (header, &encoded), terms, is_synchronous)
             })
             .await
     }

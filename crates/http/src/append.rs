@@ -62,7 +62,7 @@ pub async fn append(
         let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
         let session = caller.session(context.as_deref()).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
-        let (data, _permit) = read_body(&caller, body).await?;
+        let (data, _permit) = read_body(&caller, body, key.is_some()).await?;
         let data = WithMetadata(&data, &metadata);
         let stamp = match (key, &shards[..]) {
             (Some(key), _) => session.append_keyed_if(&key, shards, data, &conditions).await?,
@@ -79,11 +79,16 @@ pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     Ok(Json(json!({ "key": key.to_string() })))
 }
 
-/// Reads a body that is one entry.
-pub async fn read_body(caller: &HttpCaller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {
+/// Reads a body that is one entry. A repeat may be over the limit, if that was lowered after its first attempt.
+pub async fn read_body(
+    caller: &HttpCaller,
+    body: Body,
+    may_be_repeat: bool,
+) -> Result<(Bytes, Option<Permit>), Problem> {
     let limit_bytes = caller.state.host.cluster().max_entry_bytes.into();
-    let permit = reserve(caller, body.size_hint().upper().unwrap_or(limit_bytes).min(limit_bytes)).await?;
-    let data = read_up_to(body, limit_bytes as usize).await?;
+    let most = if may_be_repeat { sennit_wire::LARGEST_ENTRY_BYTES.into() } else { limit_bytes };
+    let permit = reserve(caller, body.size_hint().upper().unwrap_or(most).min(most)).await?;
+    let data = read_up_to(body, most as usize).await?;
     Ok((data.ok_or(Refusal::TooLarge { limit_bytes })?, permit))
 }
 

@@ -318,7 +318,7 @@ pub async fn commit(
         (None, None) => None,
         (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization().grants.append).await?),
     };
-    let (data, _permit) = append::read_body(&caller, body).await?;
+    let (data, _permit) = append::read_body(&caller, body, false).await?;
     if shards.is_none() && !(data.is_empty() && metadata.is_empty()) {
         return Err(Problem::bad_request("a result needs shards or a topic"));
     }

@@ -46,7 +46,8 @@ const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::DeleteGroups, 2),
 ];
 
-const MAX_PRODUCE_BYTES: usize = 16 << 20;
+/// As Kafka's `socket.request.max.bytes`, which franz-go fills when it has a backlog.
+const MAX_PRODUCE_BYTES: usize = 100 << 20;
 const MAX_OTHER_BYTES: usize = 1 << 20;
 
 /// A request that is waiting for the connection's earlier ones to begin.

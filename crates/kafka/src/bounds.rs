@@ -5,10 +5,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use bytes::{Buf, Bytes};
 use kafka_protocol::messages::*;
+use kafka_protocol::protocol::buf::ByteBuf;
 use sennit_gateway::{Holder, Permit, Pool};
 
 /// For any name in a request. A merged topic's may be longer than a topic's own.
@@ -20,6 +23,54 @@ const MAX_DECODED_BYTES: usize = 32 << 20;
 /// A request's frame is charged as it arrives, and that covers so many times its size, and a little more.
 const FREE_EXPANSION: usize = 2;
 const FREE_BYTES: usize = 4 << 10;
+/// How many numbers and strings a request may have. A batch of records is one string.
+const MAX_FIELDS: usize = 1 << 20;
+
+/// A request that seems to end after [`MAX_FIELDS`], so that a large one cannot decode to gigabytes.
+pub struct Metered {
+    pub rest: Bytes,
+    fields: usize,
+}
+
+impl Metered {
+    pub fn new(request: Bytes) -> Self {
+        Self { rest: request, fields: 0 }
+    }
+
+    fn count_field(&mut self) {
+        self.fields += 1;
+        if self.fields > MAX_FIELDS {
+            self.rest.clear();
+        }
+    }
+}
+
+impl Buf for Metered {
+    fn remaining(&self) -> usize {
+        self.rest.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.rest
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.rest.advance(bytes);
+        self.count_field();
+    }
+}
+
+impl ByteBuf for Metered {
+    fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
+        self.rest.slice(range)
+    }
+
+    fn get_bytes(&mut self, bytes: usize) -> Bytes {
+        let field = self.rest.split_to(bytes);
+        self.count_field();
+        field
+    }
+}
 
 /// The memory that one connection may draw on.
 pub struct Budget {

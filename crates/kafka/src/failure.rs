@@ -72,6 +72,7 @@ impl From<AppendError> for Failure {
                 ResponseError::OutOfOrderSequenceNumber
             }
             Some(Refusal::StaleProducer) => ResponseError::InvalidProducerEpoch,
+            Some(Refusal::ProducerPredatesRestore) => ResponseError::ProducerFenced,
             Some(Refusal::DiskFull) => ResponseError::KafkaStorageError,
             _ if !error.is_definite() => ResponseError::RequestTimedOut,
             // Clients take this code to mean that nothing was appended, and that they should try again.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use sennit_gateway::Permit;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::bounds::{Bounded, Budget};
+use crate::bounds::{Bounded, Budget, Metered};
 
 /// The key and the version, which begin every header.
 const KIND_BYTES: usize = 4;
@@ -67,10 +67,10 @@ impl Prefix {
                     .context("the caller left in the middle of a request");
             }
         }
-        let mut body = frame.into_inner().freeze();
+        let mut body = Metered::new(frame.into_inner().freeze());
         let mut header = RequestHeader::decode(&mut body, self.key.request_header_version(self.version))?;
         header.bound()?;
-        Ok(Request { key: self.key, header, body, budget: None, decoded: Mutex::default() })
+        Ok(Request { key: self.key, header, body: body.rest, budget: None, decoded: Mutex::default() })
     }
 }
 
@@ -95,7 +95,7 @@ impl Request {
     }
 
     pub fn decode<Body: Decodable + Bounded>(&self) -> Result<Body> {
-        let mut body = Body::decode(&mut self.body.clone(), self.version())
+        let mut body = Body::decode(&mut Metered::new(self.body.clone()), self.version())
             .with_context(|| format!("a {:?} request is malformed", self.key))?;
         *self.decoded.lock() = self.charge(body.bound()?)?;
         Ok(body)

@@ -3,6 +3,8 @@
 //! Kafka's clients carry no context. So a request waits for a [barrier](sennit::Client::barrier) that began after it
 //! arrived, which puts its records after all that the region had acknowledged or delivered.
 
+use std::borrow::Cow;
+
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -14,6 +16,7 @@ use sennit::{
     AppendError, Client, KeyHash, Pending, PendingRun, ProducerBatch, RecordSequence, Refusal, Run,
     RunReceipt, Session, Topic,
 };
+use sennit_wire::LARGEST_ENTRY_BYTES;
 
 use crate::batch::{Batch, Record};
 use crate::broker::Caller;
@@ -29,8 +32,10 @@ use crate::unacknowledged::{Noted, Unacknowledged};
 const MAX_BATCHES: usize = 16_384;
 /// On one connection. Those that failed and were never sent again count too, until the limit closes it.
 const MAX_UNACKNOWLEDGED: usize = 5 * MAX_BATCHES;
-/// For all of a request's batches together.
+/// For one batch.
 const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
+/// Once a request has grown to so many times its size, beyond one such batch, the rest of it must be sent again.
+const MAX_EXPANSION: usize = 16;
 /// An entry is at most this much longer than its record.
 const ENTRY_OVERHEAD_BYTES: usize = 16;
 /// Clients add each record's index to the base offset, so -1 would give some of them false offsets.
@@ -63,12 +68,14 @@ pub async fn begin(
     // A producer with `acks=0` waits for nothing, and so repeats nothing.
     let awaited = if acks == 0 { Ok(()) } else { caller.presence.check().map_err(|failure| failure.reason) };
     let passed = passed.and(awaited).map_err(|reason| Failure::new(ResponseError::NotEnoughReplicas, reason));
+    let records = topic_data.iter().flat_map(|topic| &topic.partition_data).flat_map(|data| &data.records);
+    let record_bytes: usize = records.map(|records| records.len()).sum();
     let mut submitter = Submitter {
         caller,
         session: client.session(),
         client,
         is_synchronous,
-        spare_bytes: MAX_DECOMPRESSED_BYTES,
+        spare_bytes: MAX_DECOMPRESSED_BYTES + MAX_EXPANSION * record_bytes,
     };
     let mut topics = Vec::new();
     for topic in topic_data {
@@ -161,10 +168,7 @@ impl Submitter<'_> {
     ) -> Result<Vec<PendingRun>, Failure> {
         let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
         let partition = Partition::of(topic.clone(), data.index)?;
-        // A batch that fails to decompress may have cost all that was spare.
-        let spare_bytes = std::mem::take(&mut self.spare_bytes);
-        let body = decompress(batch.codec, batch.compressed, spare_bytes)?;
-        self.spare_bytes = spare_bytes.saturating_sub(body.len());
+        let body = self.decompress(&batch)?;
         let growth = body.len().saturating_sub(batch.compressed.len());
         let reserve = || {
             let permit = self.caller.broker.decompressed_bytes.try_acquire(&self.caller.holder, growth);
@@ -174,17 +178,17 @@ impl Submitter<'_> {
         };
         let _permit = (growth > 0).then(reserve).transpose()?;
 
-        let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
-        let new_run =
-            || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
-        let mut runs = vec![new_run()];
-        batch.visit_records(&body, max_record_bytes, |record| {
-            let invalid = |error| Failure::new(ResponseError::InvalidRecord, error);
-            while !runs.last_mut().expect("there is a first run").push(record).map_err(invalid)? {
-                runs.push(new_run());
+        let cut = |max_entry_bytes| cut_into_runs(&partition, &batch, &body, max_entry_bytes);
+        let limit_bytes = self.client.max_entry_bytes();
+        let runs = match cut(limit_bytes) {
+            // It may have been stored before the limit was lowered (BUG-3059).
+            Err(failure) if failure.kind == ResponseError::MessageTooLarge && batch.sequence.is_some() => {
+                let refusal = Refusal::TooLarge { limit_bytes: limit_bytes.into() };
+                let runs = cut(LARGEST_ENTRY_BYTES).map_err(|_| failure)?;
+                runs.into_iter().map(|run| run.refused_unless_repeat(refusal)).collect()
             }
-            check_key(runs.last_mut().expect("there is a first run"), &partition, record)
-        })?;
+            runs => runs?,
+        };
         let identity = batch.identity(&body);
         drop(body);
 
@@ -195,6 +199,39 @@ impl Submitter<'_> {
         }
         Ok(pending)
     }
+
+    /// No batch is refused for good on account of the others in its request.
+    fn decompress<'a>(&mut self, batch: &Batch<'a>) -> Result<Cow<'a, [u8]>, Failure> {
+        if self.spare_bytes == 0 {
+            return Err(Failure::new(
+                ResponseError::NotEnoughReplicas,
+                "the request decompresses to too much",
+            ));
+        }
+        let body = decompress(batch.codec, batch.compressed, MAX_DECOMPRESSED_BYTES);
+        let spent = body.as_ref().map_or(MAX_DECOMPRESSED_BYTES, |body| body.len());
+        self.spare_bytes = self.spare_bytes.saturating_sub(spent);
+        body
+    }
+}
+
+fn cut_into_runs(
+    partition: &Partition,
+    batch: &Batch,
+    body: &[u8],
+    max_entry_bytes: u32,
+) -> Result<Vec<Run>, Failure> {
+    let max_record_bytes = (max_entry_bytes as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
+    let new_run = || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
+    let mut runs = vec![new_run()];
+    batch.visit_records(body, max_record_bytes, |record| {
+        let invalid = |error| Failure::new(ResponseError::InvalidRecord, error);
+        while !runs.last_mut().expect("there is a first run").push(record).map_err(invalid)? {
+            runs.push(new_run());
+        }
+        check_key(runs.last_mut().expect("there is a first run"), partition, record)
+    })?;
+    Ok(runs)
 }
 
 fn numbered(runs: Vec<Run>, batch: Option<(RecordSequence, ProducerBatch)>) -> Vec<Run> {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use kafka_protocol::ResponseError;
 use sennit::{Bookmark, Client, Shard, ShardSet, Stamp, Topic, TopicError};
-use sennit_wire::{BookmarkPart, MAX_ATOMIC_SHARDS, MERGED_PREFIX, difference, union};
+use sennit_wire::{BookmarkPart, MAX_ENTRY_SHARDS, MERGED_PREFIX, difference, union};
 
 use crate::failure::Failure;
 use crate::partition::{Partition, offset_base};
@@ -82,7 +82,7 @@ impl Source {
 
     /// The most offsets that one entry takes.
     pub fn offsets_per_entry(&self) -> u64 {
-        if self.is_merged() { MAX_ATOMIC_SHARDS as u64 } else { 1 }
+        if self.is_merged() { MAX_ENTRY_SHARDS as u64 } else { 1 }
     }
 
     pub fn was_consumed(&self, shard: Shard, stamp: Stamp) -> bool {

@@ -67,6 +67,8 @@ pub struct Tuning {
     pub max_ranges: u32,
     /// How many recent clients each lane remembers, to deduplicate their retries of appends without a key.
     pub remembered: u32,
+    /// How many idempotent producers each lane has room for, counting each once for every shard that it has written in the last 15 minutes.
+    pub remembered_producers: u32,
     /// How many of its newest tags each lane remembers. A guard from before them is refused as stale.
     pub remembered_tags: u32,
     /// An idempotency key is remembered for at least this long.
@@ -102,6 +104,7 @@ impl Default for Tuning {
             upload_after: Duration::from_secs(35),
             max_ranges: 48,
             remembered: 1 << 16,
+            remembered_producers: 1 << 18,
             remembered_tags: 1 << 16,
             key_window: Duration::from_secs(600),
             max_keys: 12_000_000,
@@ -149,6 +152,7 @@ impl Tuning {
             "exclude_after needs a min_replicas of at least 2",
         )?;
         require(self.remembered > 0, "remembered must be at least 1")?;
+        require(self.remembered_producers > 0, "remembered_producers must be at least 1")?;
         require((1..=1 << 20).contains(&self.remembered_tags), "remembered_tags must be from 1 to 1048576")?;
         require(self.unsynced_copy_bytes > 0, "unsynced_copy_bytes must be at least 1")
     }

@@ -22,7 +22,7 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 const ATOMIC_COST_BYTES: usize = 8 << 10;
 
 /// A head looks at no more of [`Placing::first_shards`] than this.
-const MAX_FIRST_SHARDS: usize = 64;
+const MAX_FIRST_SHARDS: usize = 2 * crate::MAX_ENTRY_SHARDS;
 
 /// Whose sequence numbers an append uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
@@ -94,12 +94,24 @@ pub struct Placing {
     /// The [fence](crate::StreamState::fence) as of which its client places keys. A lane that has a later one refuses it,
     /// unless it is a repeat (K4). None if the client has never placed a key.
     pub fence: Option<Epoch>,
-    /// For an atomic append under an idempotency key: each shard that a key chose in a raised topic, and the one that the
-    /// key had at first. A repeat is known by those, so a raise does not make it another entry.
+    /// Its client would refuse it, and has sent it only in case it is a repeat. If it is none, it counts as outdated.
+    pub is_only_for_repeat: bool,
+    /// For an atomic append: each shard that a key chose in a raised topic, and the one that the key had at first. A repeat
+    /// is known by those, and the limit on shards counts those, so a raise changes neither.
     pub first_shards: Vec<(Shard, Shard)>,
+    /// If it has any of those, a digest of its keys. It tells apart the keys that had one shard at first.
+    pub keys: Option<u64>,
 }
 
 impl Placing {
+    /// The shards that the append would have had before any raise, ascending.
+    pub fn all_as_at_first(&self, shards: &[Shard]) -> Shards {
+        let mut firsts = Shards::from_iter(shards.iter().flat_map(|shard| self.as_at_first(*shard)));
+        firsts.sort_unstable();
+        firsts.dedup();
+        firsts
+    }
+
     /// Several keys may have met on the shard.
     pub fn as_at_first(&self, shard: Shard) -> impl Iterator<Item = Shard> {
         let firsts = self
@@ -257,13 +269,18 @@ pub enum Refusal {
     #[wire(tag = 32)]
     StaleProducer,
     #[error(
-        "the lane has no room for another producer; try again as idle ones expire, or raise `remembered`"
+        "the lane has no room for another producer; try again as idle ones expire, or raise `remembered_producers`"
     )]
     #[wire(tag = 33)]
     TooManyProducers,
     #[error("an equal entry was appended under the producer's earlier epoch, so this one may be a repeat")]
     #[wire(tag = 34)]
     Renumbered,
+    #[error(
+        "the producer is older than the region's restore, which may have kept these entries; make a new one"
+    )]
+    #[wire(tag = 35)]
+    ProducerPredatesRestore,
     #[error("the topic has been deleted")]
     #[wire(tag = 40)]
     TopicDeleted,

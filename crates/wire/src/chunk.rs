@@ -21,7 +21,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::{
-    MAX_ATOMIC_SHARDS, Malformed, Shard, Shards, Stamp, checksum, put_varint, take_number, take_slice,
+    MAX_ENTRY_SHARDS, Malformed, Shard, Shards, Stamp, checksum, put_varint, take_number, take_slice,
     take_u32, take_varint,
 };
 
@@ -188,7 +188,7 @@ fn take_entry<'a>(input: &mut &'a [u8], last: &mut DeltaBase) -> Result<ChunkEnt
 
 fn take_atomic_header(input: &mut &[u8]) -> Result<Box<AtomicHeader>, Malformed> {
     let count: usize = take_number(input)?;
-    if count > MAX_ATOMIC_SHARDS {
+    if count > MAX_ENTRY_SHARDS {
         return Err(Malformed("an entry names too many shards"));
     }
     let shards = (0..count).map(|_| take_number(input).map(Shard)).collect::<Result<_, _>>()?;

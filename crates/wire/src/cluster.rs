@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ORIGINS, NodeId, Origin, Refusal, Shard, Stamp, Stream, Tagging, Wire,
-    WriterId,
+    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ENTRY_SHARDS, MAX_ORIGINS, NodeId, Origin, Placing, Refusal, Shard,
+    Stamp, Stream, Tagging, Wire, WriterId,
 };
 
 const MIN_DEFAULT_LANES: u16 = 16;
@@ -140,8 +140,15 @@ impl Layout {
         }
     }
 
-    pub fn check_atomic(&self, ascending: &[Shard], data: &[u8]) -> Result<(), Refusal> {
-        if !(1..=MAX_ATOMIC_SHARDS).contains(&ascending.len()) || !ascending.is_sorted_by(|a, b| a < b) {
+    pub fn check_atomic(&self, ascending: &[Shard], placing: &Placing, data: &[u8]) -> Result<(), Refusal> {
+        // Each shard has a copy, and all of them may be no larger than without a raise.
+        let is_spread_by_raises = || {
+            (1..=MAX_ENTRY_SHARDS).contains(&ascending.len())
+                && placing.all_as_at_first(ascending).len() <= MAX_ATOMIC_SHARDS
+                && ascending.len() * data.len() <= MAX_ATOMIC_SHARDS * self.max_entry_bytes as usize
+        };
+        let has_few_enough = (1..=MAX_ATOMIC_SHARDS).contains(&ascending.len()) || is_spread_by_raises();
+        if !has_few_enough || !ascending.is_sorted_by(|a, b| a < b) {
             return Err(Refusal::BadShardList);
         }
         let charged = &data[..crate::commit::charged_bytes(ascending, data)];

@@ -100,6 +100,9 @@ pub type Shards = SmallVec<[Shard; 4]>;
 /// The most shards that one append may name.
 pub const MAX_ATOMIC_SHARDS: usize = 16;
 
+/// The most that its entry may have, once raises have spread its keys over more shards.
+pub const MAX_ENTRY_SHARDS: usize = 64;
+
 /// The most origins that a cluster can ever have, retired ones included.
 pub const MAX_ORIGINS: usize = 16;
 

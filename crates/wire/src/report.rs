@@ -217,6 +217,8 @@ pub struct ReplicaReport {
     /// How many idempotency keys the lane remembers, and how many it has room for.
     pub keys: u64,
     pub key_capacity: u64,
+    /// Its table of idempotent producers is full, and none of them has been idle for long enough to forget.
+    pub refuses_producers: bool,
     /// For each origin that the lane has trimmed, the last record dropped.
     pub trimmed: Vec<(Origin, StreamState)>,
     /// The local entries that some other region is not known to have admitted, oldest first.

@@ -97,6 +97,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     if burst.is_some() || has_operator || is_roaming {
         // More clients than a lane remembers would rightly be told "too old" for ever.
         shape.tuning.remembered = shape.tuning.remembered.max(64);
+        shape.tuning.remembered_producers = shape.tuning.remembered;
     }
     let mut trims = TrimWork::is_in(seed).then(|| TrimWork::prepare(seed, &mut shape));
     let mut bucket = BucketFaults::of(seed, &mut shape);

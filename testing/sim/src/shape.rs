@@ -125,6 +125,7 @@ impl Shape {
             unsynced_copy_bytes: random.pick(&[1, 2000, 2 << 20]),
             ..Tuning::default()
         };
+        shape.tuning.remembered_producers = shape.tuning.remembered;
         shape.storage.segment_bytes = random.pick(&[16 << 10, 64 << 10, 256 << 10, 1 << 20]);
         shape.storage.cache_bytes = random.pick(&[0, 4 << 10, 64 << 10, 64 << 20, 64 << 20]);
         match random.u8(..8) {

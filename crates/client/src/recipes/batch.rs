@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ring::digest::{Context, SHA256};
 use sennit_wire::{
-    Epoch, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Stamp, put_batch_entry,
+    Epoch, LARGEST_ENTRY_BYTES, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Stamp,
+    put_batch_entry,
 };
 
 use crate::machine::{Destination, PlacedBy};
@@ -70,12 +71,18 @@ impl Session {
         entries: &[impl AsEntry],
     ) -> Result<Vec<Stamp>, BatchError> {
         let entries = self.address(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
-        let claimed = match key {
-            Some(key) => self.claim(key, digest(&entries)).await,
-            None => Ok(Epoch(u64::MAX)),
+        let refuse = |index, cause| BatchError { index, cause, stamps: vec![None; entries.len()] };
+        let since = match (key, self.first_mistake(&entries)) {
+            (None, None) => Epoch(u64::MAX),
+            (Some(key), None) => self.claim(key, digest(&entries), None).await.map_err(|it| refuse(0, it))?,
+            // The limit may have been higher at the first attempt.
+            (Some(key), Some((index, refusal @ Refusal::TooLarge { .. })))
+                if entries.iter().all(|it| it.payload.len() <= LARGEST_ENTRY_BYTES as usize) =>
+            {
+                self.claim(key, digest(&entries), Some(refusal)).await.map_err(|it| refuse(index, it))?
+            }
+            (_, Some((index, refusal))) => return Err(refuse(index, refusal.into())),
         };
-        let since =
-            claimed.map_err(|cause| BatchError { index: 0, cause, stamps: vec![None; entries.len()] })?;
         let Some(first) = entries.first() else { return Ok(Vec::new()) };
         let outcomes = match first.shards.len() {
             1 => self.append_by_each_count(key, since, &entries).await,
@@ -96,13 +103,18 @@ impl Session {
     }
 
     /// Returns the epoch in which the key was first bound.
-    async fn claim(&self, key: &AppendKey, digest: (u64, u64)) -> Result<Epoch, AppendError> {
+    async fn claim(
+        &self,
+        key: &AppendKey,
+        digest: (u64, u64),
+        unless_repeat: Option<Refusal>,
+    ) -> Result<Epoch, AppendError> {
         // Its stamp is no entry's, so it stays out of this session's context.
         let apart = self.client().session();
         let submit = self
             .client()
             .shared()
-            .submit(|machine, now| machine.submit_claim(now, apart.state(), key, digest));
+            .submit(|machine, now| machine.submit_claim(now, apart.state(), key, digest, unless_repeat));
         submit.await.await.or_else(first_stamp).map(Stamp::epoch)
     }
 
@@ -121,11 +133,14 @@ impl Session {
         for (index, entry) in entries.iter().enumerate() {
             all.push(Addressed::new(sets.iter().copied(), entry).map_err(|it| refuse(index, it.into()))?);
         }
-        let machine = &client.shared().state.lock().machine;
-        for (index, Addressed { shards, payload, .. }) in all.iter().enumerate() {
-            machine.check_batched(shards, payload).map_err(|it| refuse(index, it.into()))?;
-        }
         Ok(all)
+    }
+
+    fn first_mistake(&self, entries: &[Addressed]) -> Option<(usize, Refusal)> {
+        let machine = &self.client().shared().state.lock().machine;
+        let check =
+            |Addressed { shards, payload, .. }: &Addressed| machine.check_batched(shards, payload).err();
+        entries.iter().enumerate().find_map(|(index, entry)| Some((index, check(entry)?)))
     }
 
     async fn append_atomics(&self, key: Option<&AppendKey>, entries: &[Addressed<'_>]) -> Vec<Outcome> {

@@ -247,6 +247,16 @@ impl<'a> RegionReports<'a> {
                 self.name
             ));
         }
+        let refuses_producers = |lane| {
+            let head = self.route(lane).and_then(|route| self.replica(*route.replicas.first()?, lane));
+            head.is_some_and(|head| head.refuses_producers)
+        };
+        if self.cluster.layout().all_lanes().any(refuses_producers) {
+            status.warnings.push(format!(
+                "{} has no room for more idempotent producers; reuse producers, or raise `remembered_producers`",
+                self.name
+            ));
+        }
         if controller.is_retiring {
             problems.push(format!(
                 "{0} is being retired, and takes no appends; to finish that, run `sennit admin retire {0} --yes`",

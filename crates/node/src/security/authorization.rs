@@ -57,6 +57,10 @@ impl Permissions<'_> {
             Request::End { id, lane, selection } => {
                 (!self.may_read(*lane, selection, layout)).then(|| refused(id))
             }
+            // A producer's offsets are counted so. Its receipts tell it as much.
+            Request::Count { shards, .. } if shards.iter().all(|shard| self.0.grants.may_append(*shard)) => {
+                None
+            }
             Request::Cutoffs { id, stream, selection } => {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }

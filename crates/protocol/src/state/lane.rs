@@ -313,7 +313,12 @@ impl LaneState {
         if by_writer != DedupStatus::New && by_writer != too_old {
             return by_writer;
         }
-        match self.keys.lookup(claim, key.since) {
+        let mut by_key = self.keys.lookup(claim, key.since);
+        if matches!(by_key, KeyStatus::Reused(_)) && append.placing.keys.is_some() {
+            let first = KeyClaim::before_any_raise(principal, append).expect("it has a key");
+            by_key = self.keys.lookup(&first, key.since);
+        }
+        match by_key {
             // The key answers for as long as it is remembered, even if the writer has been forgotten.
             KeyStatus::Appended(stamp) => DedupStatus::Duplicate(Receipt::Stamped(stamp)),
             KeyStatus::Unavailable => DedupStatus::KeysUnavailable,

@@ -44,6 +44,9 @@ pub(crate) struct Producers {
     /// The table's own time, as last logged. It counts only time that a head saw pass, so a wrong wall clock cannot
     /// have a producer forgotten early.
     pub clock_ms: u64,
+    /// The lowest id of a producer that was born since the region was last restored.
+    #[wire(since = 7)]
+    first_since_restore: Option<ProducerId>,
 }
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -86,8 +89,13 @@ impl ProducedRun {
 impl Producers {
     /// The table after a restore, which has forgotten every producer that was born by then.
     pub fn restored(wall_ms: u64) -> Self {
-        let newest = ProducerId::new(UNIX_EPOCH + Duration::from_millis(wall_ms), u32::MAX);
-        Self { forgotten: Some(newest), ..Self::default() }
+        let id = |unique| Some(ProducerId::new(UNIX_EPOCH + Duration::from_millis(wall_ms), unique));
+        Self { forgotten: id(u32::MAX), first_since_restore: id(0), ..Self::default() }
+    }
+
+    /// Whether it is full, though it has just been swept.
+    pub fn is_refusing(&self, capacity: usize, now_ms: u64) -> bool {
+        self.rows.len() >= capacity && !self.is_sweep_due(capacity, now_ms)
     }
 
     /// Whether the run is its producer's next.
@@ -102,7 +110,10 @@ impl Producers {
         // Kafka's producers know a topic by its name, and so go on with the numbers that they had in a deleted one.
         let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
         let may_be_forgotten = is_recreated || Some(producer) <= self.forgotten;
+        // Brokers give their producers ids by the time, but the SDK's callers may choose any.
+        let predates_restore = batch.first_entry.is_some() && Some(producer) < self.first_since_restore;
         let expected = match self.rows.get(&run.key()) {
+            None if predates_restore => return Err(Refusal::ProducerPredatesRestore),
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
             None if may_be_forgotten && may_be_first => first % RecordSequence::MODULUS,
             Some(row) if epoch < row.epoch => return Err(Refusal::StaleProducer),
@@ -300,6 +311,29 @@ mod tests {
         for producer in producers {
             let other = offer_part(&mut table, run(producer, 0, 0), kafka_batch(0, 10, 2), 0);
             assert_eq!(other, Err(Refusal::OutOfSequence { expected: 10 }));
+        }
+    }
+
+    /// BUG-3153.
+    #[test]
+    fn a_kafka_producer_from_before_a_restore_is_refused_under_every_epoch() {
+        let table = &mut Producers::restored(9000);
+        let born = |second| ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5).0;
+        let mut offer =
+            |second, epoch| offer_part(table, run(born(second), epoch, 0), kafka_batch(0, 10, 1), 0);
+        assert_eq!([offer(8, 0), offer(8, 1)], [Err(Refusal::ProducerPredatesRestore); 2]);
+        assert_eq!(offer(9, 0), Ok(()));
+    }
+
+    /// BUG-3062.
+    #[test]
+    fn a_lane_has_room_for_its_share_of_ten_thousand_producers_of_400_shards() {
+        let (mut table, capacity) =
+            (Producers::default(), crate::config::Tuning::default().remembered_producers);
+        for row in 0..10_000 * (400 / 16) {
+            let run = ProducedRun { shard: Shard(row % 25), ..run(row / 25, 0, 0) };
+            assert!(table.has_room_for(run.principal, capacity as usize));
+            table.record(&run, Some(kafka_batch(0, 10, row)), Stamp::ZERO, 0);
         }
     }
 

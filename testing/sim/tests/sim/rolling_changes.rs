@@ -58,7 +58,7 @@ rolls! {
     exclude_after_rolls: exclude_after = [None, Some(SECOND)];
     intervals_roll: epoch = [MS, SECOND], round = [Duration::ZERO, 50 * MS];
     repair_rolls: repair_after = [Duration::ZERO, 300 * SECOND], max_ranges = [0, 48];
-    memories_roll: remembered = [1, 1 << 16], remembered_tags = [1, 1 << 20];
+    memories_roll: remembered = [1, 1 << 16], remembered_tags = [1, 1 << 20], remembered_producers = [1, 1 << 18];
     keys_roll: key_window = [60 * SECOND, 3600 * SECOND], max_keys = [200, 12_000_000];
     thresholds_roll: relay_above_bytes_per_s = [0, u64::MAX], unsynced_copy_bytes = [1, 1 << 30];
 }

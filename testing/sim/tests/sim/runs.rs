@@ -119,7 +119,7 @@ fn retry_runs(stagger: u16) {
 #[test]
 fn a_full_table_forgets_a_producer_after_a_quarter_of_an_hour_and_not_when_a_clock_leaps() {
     let mut shape = Shape::of(&[1], 1, 1);
-    shape.tuning.remembered = 1;
+    shape.tuning.remembered_producers = 1;
     let mut world = World::healthy(shape);
     let process = world.new_process(EAST);
     let offer = |world: &mut World, producer| {
@@ -133,6 +133,7 @@ fn a_full_table_forgets_a_producer_after_a_quarter_of_an_hour_and_not_when_a_clo
     world.leap_clock(world.nodes_of(EAST)[0], 3600 * SECOND);
     world.run_for(880 * SECOND);
     assert_eq!(offer(&mut world, 2), Err(Some(Refusal::TooManyProducers)));
+    assert!(world.status().warnings.iter().any(|it| it.contains("remembered_producers")));
     assert_eq!(offer(&mut world, 1), Ok(true));
     world.run_for(30 * SECOND);
     assert_eq!(offer(&mut world, 2), Ok(false));

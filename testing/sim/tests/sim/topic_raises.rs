@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit::{
     AppendError, AppendKey, BadConditions, BadTopic, Client, Conditions, Entry, GroupOptions, GroupOrder,
-    NewEntry, Refusal, Refused, Run, ShardSet, Start, Topic, TopicError, Until,
+    KeyedError, KeyedUnknown, NewEntry, Refusal, Refused, Run, ShardSet, Start, Topic, TopicError, Until,
 };
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Fate, Message, Output, Party, Process, Restores, Shape, World};
@@ -757,4 +757,47 @@ fn a_group_keeps_the_order_of_keys_that_a_gateway_places_by_an_older_count() {
             assert_eq!(working_after(&mut shop, pause.unwrap_or(10)), 4);
         }
     }
+}
+
+/// BUG-3006.
+#[test]
+fn an_append_to_many_keys_goes_on_after_a_raise_and_any_retry_gets_its_stamp() {
+    let mut shop = Shop::open(0);
+    let wide = shop.run(EAST, async |client, topic| {
+        let (session, keys) = (client.session(), [(); 3].map(|()| client.new_key()));
+        let pay = async |key, sellers| {
+            let sellers = (0..sellers).map(|n| topic.key(format!("seller-{n}")));
+            session.append_keyed(key, sellers, "payout").await
+        };
+        let stamps = [pay(&keys[0], 30).await.unwrap(), pay(&keys[1], 300).await.unwrap()];
+        client.resize_topic("orders", 256).await.unwrap();
+        assert_eq!([pay(&keys[0], 30).await, pay(&keys[1], 300).await], stamps.map(Ok));
+        let too_wide = KeyedUnknown::AttemptRefused(Refused::Because(Refusal::BadShardList));
+        assert_eq!(pay(&keys[2], 300).await, Err(KeyedError::Unknown(too_wide)));
+        let by_number = session.append_atomic((0..17).map(|n| topic.id().shard(n)), "payout").await;
+        assert_eq!(by_number, Err(Refusal::BadShardList.into()));
+        pay(&keys[2], 64).await.unwrap()
+    });
+    shop.world.run_for(Duration::from_secs(2));
+    shop.run(WEST, async move |client, topic| {
+        let all = read(&client, &topic, Start::Beginning).await;
+        assert!(all.len() == 3 && all[2].stamp == wide && all[2].shards().len() > 48);
+        assert_eq!(read(&client, topic.key("seller-63"), Start::Last(1)).await[0].stamp, wide);
+    });
+    shop.world.finish();
+}
+
+/// BUG-3303.
+#[test]
+fn an_idempotency_key_is_not_shared_by_keys_that_a_raise_has_parted() {
+    Shop::open(0).run(EAST, async |client, _| {
+        client.create_topic("ledger", 1).await.unwrap();
+        let topic = client.resize_topic("ledger", 8).await.unwrap();
+        let (session, key) = (client.session(), client.new_key());
+        let credit = async |account| session.append_keyed(&key, [topic.key(account)], "+20").await;
+        let stamp = credit("alice").await.unwrap();
+        assert_eq!(credit("bob").await, Err(KeyedError::Reused(stamp)));
+        client.resize_topic("ledger", 16).await.unwrap();
+        assert_eq!(credit("alice").await, Ok(stamp));
+    });
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Epoch, Lane, NodeId, Numbering, Placing, Request, RunOffset, Sequence,
+    Anchor, Append, AppendId, Body, Lane, NodeId, Numbering, Placing, Request, RunOffset, Sequence,
     SignedCommit, Stamp, Time, WRITER_WINDOW, WriterId,
 };
 
@@ -188,8 +188,8 @@ impl InFlight {
             if self.sent.is_empty() {
                 self.resend_at = now + self.resend_delay(0, view);
             }
-            batch.placing.fence =
-                if let Redo::Never(_) = batch.redo { Some(Epoch(0)) } else { view.topics.placing };
+            batch.placing.fence = view.topics.placing;
+            batch.placing.is_only_for_repeat = matches!(batch.redo, Redo::Never(_));
             self.in_flight_bytes += batch.bytes;
             self.sent.push_back(Some(SentBatch { batch, after, once_at: Some(now) }));
             self.in_flight += 1;

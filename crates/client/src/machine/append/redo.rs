@@ -12,7 +12,7 @@ pub enum Redo {
     Whole(PlacedBy),
     /// Send it again to the same shard, once the region has any loose period that its keys need.
     Loosely(KeySpread),
-    /// It is known to be outdated, and was sent only in case it is a repeat. Otherwise it fails with this.
+    /// It is outdated, or over a limit that can change, and was sent only in case it is a repeat. Otherwise it fails with this.
     Never(Refusal),
 }
 

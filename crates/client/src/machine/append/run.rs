@@ -31,16 +31,17 @@ const RUN_OVERHEAD_BYTES: usize = 256;
 pub struct Run {
     header: RunHeader,
     encoded: Vec<u8>,
-    pub(crate) keys: RunKeys,
+    pub(crate) terms: RunTerms,
     pub(crate) is_synchronous: bool,
 }
 
-/// What a run's caller has said of its keys.
+/// What a run's caller has said of when it may be appended.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RunKeys {
+pub(crate) struct RunTerms {
     placed_by: PlacedBy,
     /// As in [`KeySpread`].
     spread: u32,
+    unless_repeat: Option<Refusal>,
 }
 
 impl Run {
@@ -60,7 +61,7 @@ impl Run {
         };
         Self {
             header,
-            keys: RunKeys::default(),
+            terms: RunTerms::default(),
             is_synchronous: false,
             encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)),
         }
@@ -98,7 +99,14 @@ impl Run {
     /// Has it [refused](Refusal::Resized) if the topic's keys have moved since this lookup. That is for a caller that has
     /// [checked its keys](Topic::accepts_key).
     pub fn unless_resized(mut self, topic: &Topic) -> Self {
-        self.keys.placed_by = topic.has_strict_keys().then(|| (topic.id(), topic.key_modulus()));
+        self.terms.placed_by = topic.has_strict_keys().then(|| (topic.id(), topic.key_modulus()));
+        self
+    }
+
+    /// Has it fail with this, unless it is a repeat. That is for a gateway whose client's batch is over a limit, which may
+    /// have been higher at an earlier attempt.
+    pub fn refused_unless_repeat(mut self, refusal: Refusal) -> Self {
+        self.terms.unless_repeat = Some(refusal);
         self
     }
 
@@ -109,7 +117,7 @@ impl Run {
     #[must_use]
     pub fn note_key(&mut self, topic: &Topic, key: impl AsRef<[u8]>) -> bool {
         let (hash, number) = (topic.key_hash().of(key.as_ref()), self.header.shard.number());
-        self.keys.spread = gcd(hash.abs_diff(number), self.keys.spread);
+        self.terms.spread = gcd(hash.abs_diff(number), self.terms.spread);
         !topic.has_strict_keys() || topic.may_have_placed(hash, number)
     }
 
@@ -223,7 +231,7 @@ impl ClientCore {
         header: RunHeader,
         encoded: &Bytes,
     ) -> Result<PendingRun, NoRoom> {
-        self.submit_placed_run(now, session, (header, encoded), RunKeys::default(), false)
+        self.submit_placed_run(now, session, (header, encoded), RunTerms::default(), false)
     }
 
     pub(crate) fn submit_placed_run(
@@ -231,7 +239,7 @@ impl ClientCore {
         now: Time,
         session: &SessionState,
         (header, encoded): (RunHeader, &Bytes),
-        RunKeys { placed_by, spread }: RunKeys,
+        RunTerms { placed_by, spread, unless_repeat }: RunTerms,
         is_synchronous: bool,
     ) -> Result<PendingRun, NoRoom> {
         if header.entries == 0 {
@@ -240,8 +248,9 @@ impl ClientCore {
             return Ok(PendingRun::failed(header, refusal));
         }
         let (lane, body) = (self.view.layout.lane_of(header.shard), Body::Run(header, encoded.clone()));
-        let redo = match placed_by {
-            None if spread != 0 => Redo::Loosely(KeySpread { shard: header.shard, spread }),
+        let redo = match (unless_repeat, placed_by) {
+            (Some(refusal), _) => Redo::Never(refusal),
+            (_, None) if spread != 0 => Redo::Loosely(KeySpread { shard: header.shard, spread }),
             _ => Redo::Whole(placed_by),
         };
         Ok(PendingRun {
@@ -281,13 +290,14 @@ impl ClientCore {
         self.queue_whole(now, session, lane, (body, false), (entries, encoded.len()), Redo::Whole(placed_by))
     }
 
-    /// Binds a key to the digest of a whole batch, in the key's own lane.
+    /// Binds a key to the digest of a whole batch, in the key's own lane. With `unless_repeat` it binds nothing new.
     pub(crate) fn submit_claim(
         &mut self,
         now: Time,
         session: &SessionState,
         key: &AppendKey,
         digest: (u64, u64),
+        unless_repeat: Option<Refusal>,
     ) -> Result<Pending, NoRoom> {
         let key = match key.for_client(self.view.origin, self.appends.token) {
             Ok(key) => key,
@@ -299,7 +309,7 @@ impl ClientCore {
             self.view.layout.home(key.hash.0),
             (Body::Claim(key, digest), false),
             (1, 0),
-            Redo::Whole(None),
+            unless_repeat.map_or(Redo::Whole(None), Redo::Never),
         )
     }
 

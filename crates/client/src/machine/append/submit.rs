@@ -1,11 +1,13 @@
 //! The methods that submit an append. Each validates it, reserves buffer space and queues it. None sends anything.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Body, Epoch, Grants, Key, Lane, Placing, Refusal, Sequence, Shard, Tagging, Time, TopicId, WriterId,
+    Body, Epoch, Grants, Key, LARGEST_ENTRY_BYTES, Lane, Layout, Placing, Refusal, Sequence, Shard, Tagging,
+    Time, TopicId, Wire, WriterId, checksum64,
 };
 
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
@@ -322,14 +324,24 @@ impl ClientCore {
         if !self.can_place(topics.clone()) {
             return self.hold(now, self.first_lane(to)).map(|error| self.refuse(sender, error));
         }
-        let shards = Destination::shards(to, |it| self.view.topics.place(it));
+        let mut shards = Destination::shards(to, |it| self.view.topics.place(it));
+        let mut placing = self.placing_of(to);
         let granted = shards.iter().try_for_each(|shard| self.check_entry(*shard, &[]));
-        if let Err(refusal) = self.view.layout.check_atomic(&shards, data).and(granted) {
+        // A keyed append may have been within its limits when it was first sent, which only its lane can say.
+        let excess = self.view.layout.check_atomic(&shards, &placing, data).err();
+        let first_shards = || Destination::shards(to, |it| self.view.topics.place_as_of(it, Epoch(0)));
+        let widest = Layout { max_entry_bytes: LARGEST_ENTRY_BYTES, ..self.view.layout };
+        let may_be_repeat =
+            || key.is_some() && widest.check_atomic(&first_shards(), &Placing::default(), data).is_ok();
+        if let Some(refusal) = excess.filter(|_| !may_be_repeat()).or(granted.err()) {
             return Ok(self.refuse(sender, refusal));
+        }
+        if excess.is_some() && conditions.is_none() {
+            (shards, placing.first_shards) = (first_shards(), Vec::new());
         }
         let stale =
             conditions.and_then(|it| it.unread_raise(&self.view.topics, &shards)).map(Refusal::StaleGuard);
-        let redo = match stale {
+        let redo = match excess.or(stale) {
             Some(refusal) if key.is_none() => return Ok(Pending::failed(refusal)),
             Some(refusal) => Redo::Never(refusal),
             None if number > 0 || topics.count() > 0 => {
@@ -365,10 +377,7 @@ impl ClientCore {
             sessions: vec![(session.clone(), 0)],
             completion: Arc::default(),
             redo,
-            placing: Placing {
-                fence: None,
-                first_shards: if key.is_some() { self.first_shards(to) } else { Vec::new() },
-            },
+            placing,
             is_synchronous: session.pace().record_append(Some(now)),
         };
         let pending = Pending::new(&batch.completion, 0);
@@ -381,10 +390,16 @@ impl ClientCore {
         to.first().map_or(Lane(0), |first| self.view.layout.lane_of(first.shard))
     }
 
-    fn first_shards(&self, to: &[Destination]) -> Vec<(Shard, Shard)> {
+    fn placing_of(&self, to: &[Destination]) -> Placing {
         let topics = &self.view.topics;
         let raised = to.iter().filter(|it| topics.raised(it.shard).is_some());
-        raised.map(|it| (topics.place(*it), topics.place_as_of(*it, Epoch(0)))).collect()
+        let first_shards =
+            BTreeSet::from_iter(raised.map(|it| (topics.place(*it), topics.place_as_of(*it, Epoch(0)))));
+        let keys = (!first_shards.is_empty()).then(|| {
+            let keys = BTreeSet::from_iter(to.iter().filter_map(|it| it.shard.topic().zip(it.hash)));
+            checksum64(&keys.to_bytes())
+        });
+        Placing { first_shards: Vec::from_iter(first_shards), keys, ..Placing::default() }
     }
 
     fn resolve(

@@ -214,7 +214,8 @@ impl Head {
     /// Checks that an idempotent producer's run is its next.
     fn check_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
         let Some((run, batch)) = pending.produced_run() else { return Ok(()) };
-        let (capacity, now_ms) = (ctx.setup.tuning.remembered as usize, self.builder.producer_time_ms());
+        let (capacity, now_ms) =
+            (ctx.setup.tuning.remembered_producers as usize, self.builder.producer_time_ms());
         if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
@@ -254,7 +255,7 @@ impl Head {
             }
             Body::Atomic { shards, key, tagging, data } => {
                 let tagging = tagging.as_deref();
-                layout.check_atomic(shards, data)?;
+                layout.check_atomic(shards, &append.placing, data)?;
                 tagging.map_or(Ok(()), |tagging| tagging.check(shards))?;
                 require(layout.coordinator(append.id.writer, *key, tagging, shards) == self.lane)?;
                 require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;

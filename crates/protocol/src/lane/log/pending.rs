@@ -47,7 +47,9 @@ impl PendingAppend {
 
     /// K4: refuses an append whose keys may have moved since it was placed.
     pub fn check_placing(&self, builder: &RecordBuilder) -> Result<(), Refusal> {
-        let is_outdated = self.append.placing.fence.is_some_and(|fence| fence < builder.fence());
+        let placing = &self.append.placing;
+        let is_outdated =
+            placing.is_only_for_repeat || placing.fence.is_some_and(|fence| fence < builder.fence());
         if is_outdated { Err(Refusal::Resized(builder.fence())) } else { Ok(()) }
     }
 

@@ -66,6 +66,15 @@ pub(crate) struct KeyClaim {
 impl KeyClaim {
     /// None for an append without a key.
     pub fn of(principal: Principal, append: &Append) -> Option<Self> {
+        let mut claim = Self::before_any_raise(principal, append)?;
+        if let Some(keys) = append.placing.keys {
+            claim.fingerprint = Digest::of([&claim.fingerprint.0.to_le_bytes()[..], &keys.to_le_bytes()]);
+        }
+        Some(claim)
+    }
+
+    /// The claim of an attempt that came before any of its topics was raised.
+    pub fn before_any_raise(principal: Principal, append: &Append) -> Option<Self> {
         let (key, tagging) = (append.body.key()?, append.body.tagging());
         // D5. A batch does not pass the coordinator, so its key must never be that of an atomic append under way.
         let (kind, shards, data) = match &append.body {
@@ -78,8 +87,7 @@ impl KeyClaim {
         let words = [principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes);
         let id = Digest::of([words.as_flattened(), kind.as_bytes()]);
         let placing = &append.placing;
-        let shards =
-            Shards::from_iter(ascending(shards.iter().flat_map(|shard| placing.as_at_first(*shard))));
+        let shards = placing.all_as_at_first(shards);
         // The list's encoding begins with its length, so no shard can pass for data.
         let mut fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
         // Tags are part of the entry. Guards are not: a repeat may well have read further.
