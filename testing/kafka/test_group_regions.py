@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
@@ -116,6 +117,53 @@ def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):
     second.close()
     assert set(first.numbers + second.numbers) == set(range(91))
     assert second.numbers[0] == 60
+
+
+def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(cluster):
+    """BUG-3071."""
+    east, far, topic, group = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic(), new_name()
+    bookmark = cluster.folder / new_name()
+    send(east, topic, range(10))
+    assert len(CONFLUENT.consume(east, topic, 10, group=group)) == 10
+    poll_until(lambda: committed(far, group) == {0: 10})
+    # This bookmark is later than the commit's, though it covers the same records.
+    other = cluster.create_topic()
+    cluster.run("append", "--topic", other, "later")
+    cluster.run("read", "--shard", f"{topic},{other}", "--bookmark", bookmark)
+    cluster.run("trim", "--topic", topic, "--before", bookmark, "--region", "far")
+    send(east, topic, range(10, 20))
+    assert len(CONFLUENT.consume(far, topic, 10)) == 10
+    assert committed(far, group) == {0: 10}
+    admin = AdminClient({"bootstrap.servers": far})
+    assert [it.result().low_watermark for it in admin.delete_records([TopicPartition(topic, 0, 11)]).values()] == [11]
+    assert committed(far, group)[0] < 11
+
+
+def test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offsets(own_cluster):
+    """BUG-3074."""
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic()
+    bookmark = cluster.folder / "saved"
+
+    def offsets(count):
+        return {int(record.value): record.place for record in CONFLUENT.consume(far, topic, count)}
+
+    send(east, topic, [0])
+    assert len(CONFLUENT.consume(east, topic, 1, group="billing")) == len(offsets(1)) == 1
+    cluster.run("fault", "split", "east", "far")
+    send(far, topic, range(10, 20))
+    send(east, topic, range(1, 6))
+    assert len(CONFLUENT.consume(east, topic, 5, group="billing")) == 5
+    cluster.read(topic, "--bookmark", bookmark)
+    cluster.run("fault", "heal")
+    kept = {number: place for number, place in offsets(16).items() if number >= 10}
+    cluster.run("trim", "--topic", topic, "--before", bookmark, "--region", "far")
+    assert committed(far, "billing") == {0: 1}
+    assert offsets(10) == kept
+    send(far, topic, [20])
+    with ThreadPoolExecutor() as threads:
+        for records in threads.map(lambda client: client.consume(far, topic, 11), CLIENTS):
+            assert {int(record.value): record.place for record in records} == kept | {20: (0, 16)}
 
 
 def test_a_member_whose_client_id_names_its_group_gets_nothing_twice_after_a_move(own_cluster):

@@ -74,7 +74,7 @@ pub use metadata::Addressed;
 pub use metadata::{
     AsEntry, MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES, Metadata, NewEntry, WithMetadata, choose_shards,
 };
-pub use offsets::{Backlog, Offsets};
+pub use offsets::{Backlog, Gaps, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use recipes::group::{

@@ -4,7 +4,7 @@ use std::convert::identity;
 
 use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
 
-use crate::machine::{self, Destination, Follow, OpenReader, TrimShards};
+use crate::machine::{self, Destination, Follow, OpenReader};
 use crate::{
     Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
     NoRoom, Pending, PendingRun, ReadError, Reader, Refused, Run, RunReceipt, Start, TrimError, Until,
@@ -307,7 +307,7 @@ impl Session {
     ) -> Result<(), TrimError> {
         let sets = Vec::from_iter(shards.into_iter().map(Into::into));
         let sets = self.client.for_trim(sets).await?;
-        self.client.shared().run(TrimShards::new(&self.seen, sets, before.clone())).await
+        self.trim_with_holds(sets, before).await
     }
 
     /// All that the session has read or had acknowledged. It can be passed on as a short string.

@@ -21,6 +21,8 @@ use crate::source::Source;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
+/// A trim can overtake the search for a time. No time is out of range, so the search begins again.
+const MAX_ATTEMPTS: usize = 8;
 const CONCURRENT_LOOKUPS: usize = 1024;
 /// Once some lookups have ended and no other does for this long, the client is told to ask again about the rest. So a
 /// lane that is down does not keep it from the other partitions.
@@ -67,18 +69,42 @@ async fn find(
     let (session, nothing) = (client.session(), ListOffsetsPartitionResponse::default());
     match asked.timestamp {
         LATEST => Ok(nothing.with_offset((source.base + session.end_offset(shards).await?) as i64)),
-        EARLIEST => Ok(nothing.with_offset((source.base + session.offsets(shards).await?.first) as i64)),
+        EARLIEST => Ok(nothing.with_offset((source.base + oldest_offset(&session, &source).await?) as i64)),
         ..0 => Err(Failure::new(ResponseError::UnsupportedVersion, "that kind of offset is not supported")),
         ms => {
             let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64);
-            match first_from(&session, &source, Start::Time(time)).await {
-                Err(ReadError::Trimmed { .. }) => {
-                    let oldest = Start::Offset(session.offsets(shards).await?.first);
-                    Ok(first_from(&session, &source, oldest).await?)
+            for _ in 0..MAX_ATTEMPTS {
+                match first_since(&session, &source, time).await {
+                    Err(ReadError::Trimmed { .. } | ReadError::NoSuchOffset { .. }) => {}
+                    found => return Ok(found?),
                 }
-                found => Ok(found?),
             }
+            Err(Failure::new(ResponseError::NotLeaderOrFollower, "trims keep overtaking the search"))
         }
+    }
+}
+
+async fn oldest_offset(session: &Session, source: &Source) -> Result<u64, ReadError> {
+    match source.is_merged() {
+        true => Ok(session.offsets(source.sets()).await?.first),
+        false => session.oldest_offset(source.shards[0]).await,
+    }
+}
+
+async fn first_since(
+    session: &Session,
+    source: &Source,
+    time: SystemTime,
+) -> Result<ListOffsetsPartitionResponse, ReadError> {
+    match first_from(session, source, Start::Time(time)).await {
+        Err(ReadError::Trimmed { .. }) => {
+            let oldest = match oldest_offset(session, source).await? {
+                offset if source.is_merged() => Start::Offset(offset),
+                offset => Start::Bookmark(session.resume_at(source.shards[0], offset).await?.0),
+            };
+            first_from(session, source, oldest).await
+        }
+        found => found,
     }
 }
 

@@ -5,13 +5,14 @@
 //! See journal/311.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, RemoteHandle};
-use sennit::{Entry, ReadError, Reader, Session, Start, Until};
+use sennit::{Entry, Gaps, ReadError, Reader, Session, Start, Until};
 use sennit_gateway::{Holder, Permit, Pool};
 use sennit_wire::Principal;
 use tokio::sync::Notify;
@@ -61,6 +62,17 @@ struct Filler {
     memory: Arc<Pool>,
     holder: Holder,
     reservation: Option<Reservation>,
+    numbering: Numbering,
+}
+
+/// How a reader's entries differ from the consecutive offsets that were asked for.
+#[derive(Default)]
+struct Numbering {
+    /// So many records come first that are not wanted. A reader cannot start among the offsets of one atomic entry.
+    unwanted: u64,
+    gaps: Option<Gaps>,
+    /// The first gap that the window has yet to pass, in Kafka's offsets, once that has been asked for.
+    next_gap: Option<Range<u64>>,
 }
 
 struct Reservation {
@@ -85,11 +97,18 @@ impl ReadAhead {
             true => Some(Reservation::new(memory.acquire(&holder, RESERVATION_BYTES).await)),
             false => None,
         };
-        let (reader, unwanted) = read_from(&session, &source, offset).await?;
+        let (reader, numbering) = read_from(&session, &source, offset).await?;
         let window = Window::starting_at(offset).into();
         let shared = Rc::new(Shared { window, end: end.into(), taken: Notify::new() });
-        let mut filler =
-            Filler { shared: shared.clone(), source, end_at_opening: end, memory, holder, reservation };
+        let mut filler = Filler {
+            shared: shared.clone(),
+            source,
+            end_at_opening: end,
+            memory,
+            holder,
+            reservation,
+            numbering,
+        };
         let task = async move {
             let shared = filler.shared.clone();
             // Clients work out their lag from the end. No fetch waits for it.
@@ -102,7 +121,7 @@ impl ReadAhead {
                 }
             };
             tokio::select! {
-                _ = Abortable::new(filler.fill(reader, unwanted), eviction) => {}
+                _ = Abortable::new(filler.fill(reader), eviction) => {}
                 _ = refresh_end => {}
             }
             shared.window.borrow_mut().end(Ending::Displaced);
@@ -113,8 +132,9 @@ impl ReadAhead {
 
 impl Filler {
     /// Returns when it must give up its memory.
-    async fn fill(&mut self, mut reader: Reader, mut unwanted: u64) {
+    async fn fill(&mut self, mut reader: Reader) {
         let shared = self.shared.clone();
+        self.take(Ok(&[])).await;
         while self.fit_in_memory() {
             let wants_more = {
                 let window = shared.window.borrow();
@@ -124,9 +144,7 @@ impl Filler {
                 biased;
                 entries = reader.next_batch(), if wants_more => {
                     let entries = entries.expect("a follower ends only after an error");
-                    if let Err(error) = entries.and_then(|entries| self.encode(&entries, &mut unwanted)) {
-                        shared.window.borrow_mut().end(Ending::Failed(error.into()));
-                    }
+                    self.take(entries.as_deref().map_err(Clone::clone)).await;
                 }
                 _ = timeout(TURN, shared.taken.notified()), if self.reservation.is_some() => {}
                 // The reader has failed, and there is no memory to give up.
@@ -151,8 +169,44 @@ impl Filler {
         self.reservation.is_some() || !needs_one(&window)
     }
 
-    /// An atomic entry becomes a record for each of its shards in the source. The first `unwanted` records are left out.
-    fn encode(&self, entries: &[Entry], unwanted: &mut u64) -> Result<(), ReadError> {
+    async fn take(&mut self, entries: Result<&[Entry], ReadError>) {
+        if let Err(error) = async { self.encode_around_gaps(entries?).await }.await {
+            self.shared.window.borrow_mut().end(Ending::Failed(error.into()));
+        }
+    }
+
+    /// A batch begins after each gap, as it does after records that Kafka has compacted away.
+    async fn encode_around_gaps(&mut self, mut entries: &[Entry]) -> Result<(), ReadError> {
+        let mut offset = self.shared.window.borrow().next_offset();
+        while let Some(gap) = self.next_gap().await? {
+            let before;
+            (before, entries) = entries.split_at(entries.len().min((gap.start - offset) as usize));
+            self.encode(before, offset)?;
+            let is_at_end = offset + before.len() as u64 == gap.start && gap.end >= self.end_at_opening;
+            if is_at_end {
+                // No record may follow, so an empty batch brings consumers to the end.
+                let mut batch = BatchWriter::new(gap.end - 1, 0);
+                batch.leave_out();
+                self.shared.window.borrow_mut().push(batch);
+            } else if entries.is_empty() {
+                return Ok(());
+            }
+            (offset, self.numbering.next_gap) = (gap.end, None);
+        }
+        self.encode(entries, offset)
+    }
+
+    async fn next_gap(&mut self) -> Result<Option<Range<u64>>, ReadError> {
+        let (Numbering { gaps, next_gap, .. }, base) = (&mut self.numbering, self.source.base);
+        if let (Some(gaps), None) = (gaps, &next_gap) {
+            *next_gap = gaps.next().await?.map(|gap| base + gap.start..base + gap.end);
+        }
+        Ok(next_gap.clone())
+    }
+
+    /// Gives the entries consecutive offsets from `first` on. An atomic entry becomes a record for each of its shards in the source.
+    fn encode(&mut self, entries: &[Entry], first: u64) -> Result<(), ReadError> {
+        let unwanted = &mut self.numbering.unwanted;
         let mut window = self.shared.window.borrow_mut();
         let mut left_bytes: usize = entries.iter().map(size_of_record).sum();
         let mut open = None::<BatchWriter>;
@@ -173,7 +227,9 @@ impl Filler {
                 if let Some(label) = &label {
                     record.headers.push((SOURCE_HEADER, Some(label.as_bytes())));
                 }
-                let begin = || BatchWriter::new(window.next_offset(), left_bytes.min(BATCH_BYTES).max(bytes));
+                let begin = || {
+                    BatchWriter::new(window.next_offset().max(first), left_bytes.min(BATCH_BYTES).max(bytes))
+                };
                 let batch = open.get_or_insert_with(begin);
                 match self.source.was_consumed(shard, entry.stamp) {
                     true => batch.leave_out(),
@@ -193,8 +249,16 @@ impl Reservation {
     }
 }
 
-/// A reader, and how far before the offset it starts. It cannot start among the offsets of one atomic entry.
-async fn read_from(session: &Session, source: &Source, offset: u64) -> Result<(Reader, u64), ReadError> {
+async fn read_from(
+    session: &Session,
+    source: &Source,
+    offset: u64,
+) -> Result<(Reader, Numbering), ReadError> {
+    if !source.is_merged() {
+        let (bookmark, gaps) = session.resume_at(source.shards[0], offset - source.base).await?;
+        let reader = session.read(source.sets(), Start::Bookmark(bookmark), Until::Forever).await?;
+        return Ok((reader, Numbering { gaps, ..Numbering::default() }));
+    }
     let (max_early, mut early) = (source.offsets_per_entry() - 1, 0);
     loop {
         match session.read(source.sets(), Start::Offset(offset - source.base - early), Until::Forever).await {
@@ -203,7 +267,7 @@ async fn read_from(session: &Session, source: &Source, offset: u64) -> Result<(R
             {
                 early += 1
             }
-            opened => return Ok((opened?, early)),
+            opened => return Ok((opened?, Numbering { unwanted: early, ..Numbering::default() })),
         }
     }
 }

@@ -26,8 +26,12 @@ pub struct CountAt {
 pub struct Counting {
     pub shard: Shard,
     pub at: Stamp,
-    /// No count is known below this stamp, since entries up to it are gone.
+    /// No reader gets the entries up to this stamp.
     pub floor: Stamp,
+    /// Those up to this one may be gone from the disks too, so the count fails if any of them is above `at`.
+    pub erased: Stamp,
+    /// No count is known below this one, since not even tombstones are left there.
+    pub dropped: Stamp,
     /// Where the next page begins. None once the count is final.
     pub next: Option<Seek>,
     /// The watermark to read to, if no chunk comes first.
@@ -69,11 +73,13 @@ impl Counting {
 
     /// The watermark that would make the count final.
     pub fn need(&self) -> Stamp {
-        match self.following {
+        let enough = match self.following {
             Some(entry) if self.finds_following => entry.stamp,
             _ if self.has_chunk && !self.finds_following => self.at,
             _ => self.goal,
-        }
+        };
+        // A tombstone comes only where the last of its entries did.
+        enough.max(self.erased)
     }
 
     /// Takes the page that begins at [`Self::next`]. After an error the count is of no use.
@@ -87,7 +93,9 @@ impl Counting {
                     match entry.gap() {
                         Some(gap) => return Err(Uncountable::Lost(gap.loss)),
                         None if entry.stamp <= self.at => {}
-                        None if entry.is_tombstone => return Err(Uncountable::Trimmed),
+                        None if entry.stamp <= self.erased || entry.is_erased(shard) => {
+                            return Err(Uncountable::Trimmed);
+                        }
                         None => {
                             later += 1;
                             if self.following.is_none_or(|first| entry.stamp < first.stamp) {

@@ -3,6 +3,9 @@
 //! Entries at or below a shard's cutoff are never given to a reader. A *tombstone* takes their place, in a
 //! page at once and on disk at the next compaction. So a record says for itself what it has lost, wherever
 //! it is copied, and a reader fails only if an entry that it wanted is really gone. See journal/114.
+//!
+//! A trim can put a *hold* on the last of its entries, which kept entries need for their offsets. Those stay on disk, and
+//! a page has a tombstone for each, so that they can still be counted.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +15,9 @@ use crate::{
     ChunkEntry, ChunksBuilder, PerOrigin, Record, Selection, Shard, ShardChunk, ShardStamps, Stamp, TopicId,
     Wire, chunks,
 };
+
+/// In place of [`Tombstone::regions`], in a page: it stands for just one entry, which is held.
+const HELD: u8 = u8::MAX;
 
 /// One stream's cutoffs, or a change to them. None of them ever falls.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -31,6 +37,8 @@ pub struct Cutoffs {
 pub struct SharedCutoff {
     pub shards: Vec<Shard>,
     pub place: PerOrigin<Stamp>,
+    /// In a trim: the entries are only hidden from readers, and are not to be erased yet.
+    pub is_held: bool,
 }
 
 impl SharedCutoff {
@@ -41,7 +49,11 @@ impl SharedCutoff {
     pub fn group(places: impl Iterator<Item = (Shard, PerOrigin<Stamp>)>) -> Vec<Self> {
         let mut groups = BTreeMap::<Vec<_>, Self>::new();
         for (shard, place) in places.filter(|(_, place)| *place != PerOrigin::default()) {
-            let group = groups.entry(place.iter().collect()).or_insert(Self { shards: Vec::new(), place });
+            let group = groups.entry(place.iter().collect()).or_insert(Self {
+                shards: Vec::new(),
+                place,
+                is_held: false,
+            });
             group.shards.push(shard);
         }
         groups.into_values().collect()
@@ -53,6 +65,11 @@ impl Cutoffs {
     pub fn of(&self, shard: Shard) -> Stamp {
         let retained = self.of_retention(shard);
         self.shards.get(shard).map_or(retained, |trimmed| retained.max(trimmed))
+    }
+
+    /// The stamp at or below which they may be erased, given where each hold begins.
+    pub fn erasable(&self, shard: Shard, holds: &ShardStamps) -> Stamp {
+        holds.get(shard).map_or(self.of(shard), |hold| hold.clamp(self.of_retention(shard), self.of(shard)))
     }
 
     /// The same, but for explicit trims.
@@ -102,6 +119,11 @@ pub struct Tombstone {
 }
 
 impl ChunkEntry<'_> {
+    /// Whether it is a tombstone for any number of entries.
+    pub(crate) fn is_erased(&self, shard: Shard) -> bool {
+        self.tombstone(shard).is_some_and(|it| it.regions != HELD)
+    }
+
     /// The marks of a [gap record](crate::Gap) have the same flag, and are not tombstones.
     #[inline]
     pub fn tombstone(&self, shard: Shard) -> Option<Tombstone> {
@@ -132,16 +154,31 @@ impl Record {
 }
 
 /// The same for a fragment of a page. The chunks stay apart, since each is of another record.
-pub fn chunks_with_tombstones(fragment: &Bytes, cutoff: impl Fn(Shard) -> Stamp) -> Bytes {
+pub fn chunks_with_tombstones(
+    fragment: &Bytes,
+    cutoff: impl Fn(Shard) -> Stamp,
+    erasable: impl Fn(Shard) -> Stamp,
+) -> Bytes {
     let (mut builder, mut out) = (ChunksBuilder::default(), Vec::new());
     for chunk in chunks(fragment).map_while(Result::ok) {
-        let mut verdicts = EntryFilter::of(&chunk, cutoff(chunk.shard), 0);
-        if verdicts.gone == 0 {
+        let (cutoff, erasable) = (cutoff(chunk.shard), erasable(chunk.shard));
+        let is_held = |entry: &ChunkEntry| {
+            erasable < entry.stamp && entry.stamp <= cutoff && entry.tombstone(chunk.shard).is_none()
+        };
+        let has_held = erasable < cutoff && chunk.entries().map_while(Result::ok).any(|it| is_held(&it));
+        let mut verdicts = EntryFilter::of(&chunk, erasable, 0);
+        if verdicts.gone == 0 && !has_held {
             out.extend_from_slice(chunk.bytes);
             continue;
         }
         for entry in chunk.entries().map_while(Result::ok) {
-            verdicts.copy(entry, fragment, &mut builder);
+            if is_held(&entry) {
+                // The mark of a loss stands for any number of entries.
+                let regions = if entry.gap().is_some() { 0 } else { HELD };
+                builder.add_tombstone(chunk.shard, entry.stamp, entry.time_ms, (cutoff, regions).to_bytes());
+            } else {
+                verdicts.copy(entry, fragment, &mut builder);
+            }
         }
         builder.finish(0, &mut out, |_, _, _| chunk.total);
     }
@@ -276,7 +313,7 @@ mod tests {
     #[test]
     fn a_page_gets_tombstones_that_name_their_cutoff() {
         let fragment: Bytes = (3..=5).flat_map(|index| chunks_of(&record(index))).collect();
-        let trimmed = chunks_with_tombstones(&fragment, first_shard_through(4));
+        let trimmed = chunks_with_tombstones(&fragment, first_shard_through(4), first_shard_through(4));
         assert_eq!((times(&trimmed, 1), times(&trimmed, 2)), (vec![-3, -4, 5], vec![3, 4, 5]));
         let first = chunks(&trimmed).flatten().flat_map(|chunk| chunk.entries()).flatten().next().unwrap();
         assert_eq!(first.tombstone(Shard(1)).map(|it| (it.newest, it.cutoff)), Some((stamp(3), stamp(4))));

@@ -82,7 +82,8 @@ impl Samples {
         };
         self.value("request", &Request::ChangeTopic { id: 1, topic, digest: Some(2), change });
         let (lane, shards) = (sennit_wire::Lane(0), vec![sennit_wire::Shard(0)]);
-        let cutoffs = vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen }];
+        let cutoffs =
+            vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen, is_held: false }];
         self.value("request", &Request::Trim { id: 1, lane, cutoffs, seen: Vec::new() });
         self.value(
             "request",

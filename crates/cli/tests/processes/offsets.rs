@@ -89,6 +89,67 @@ async fn every_offset_is_found_among_uneven_runs_from_two_regions() {
     }
 }
 
+/// BUG-3071 and BUG-3074.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_had() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let shard =
+        rig.client(EAST).create_topic_from(NewTopic::new("orders", 1)).await.unwrap().shard(0).unwrap();
+    for region in [CENTRAL, FAR] {
+        until("the topic", async || rig.client(region).topic("orders").await.is_ok()).await;
+    }
+    let sessions @ [east, central, far] = &[EAST, CENTRAL, FAR].map(|region| rig.client(region).session());
+    rig.split(EAST, FAR);
+    rig.split(CENTRAL, FAR);
+    for round in 0..12 {
+        if round == 6 {
+            rig.apply(Fault::Heal);
+        }
+        join_all(sessions.iter().map(async |session| session.append(shard, "entry").await.unwrap())).await;
+    }
+    for (session, other) in [(east, central), (east, far), (far, east), (far, central)] {
+        until("the backlog", async || session.follow(&other.context()).await.is_ok()).await;
+    }
+    let read = async |start| {
+        let (mut reader, mut stamps) = (far.read([shard], start, Until::End).await.unwrap(), Vec::new());
+        while let Some(entry) = reader.next().await {
+            stamps.push(entry.unwrap().stamp);
+        }
+        stamps
+    };
+    let all = read(Start::Beginning).await;
+    let mut gaps_seen = 0;
+    for before in [3, 11, 20, 29, 36] {
+        let bookmark = east.bookmark_at([shard], before).await.unwrap();
+        far.trim([shard], &bookmark).await.unwrap();
+        let left = read(Start::Oldest).await;
+        let kept = Vec::from_iter((0..36).filter(|offset| left.contains(&all[*offset as usize])));
+        let oldest = kept.first().copied().unwrap_or(36);
+        assert_eq!((kept.len() as u64, far.oldest_offset(shard).await), (36 - before, Ok(oldest)));
+        assert_eq!(far.offset_of_bookmark([shard], &bookmark).await, Ok(oldest));
+        let last_trimmed = (0..36).rfind(|offset| !kept.contains(offset)).unwrap();
+        assert_eq!(far.offsets([shard]).await.unwrap().first, last_trimmed + 1);
+        assert!(far.bookmark_at([shard], last_trimmed).await.is_err());
+        assert!(oldest == 0 || far.resume_at(shard, oldest - 1).await.is_err());
+        for from in [oldest, oldest.midpoint(last_trimmed + 1)] {
+            let (bookmark, mut gaps) = far.resume_at(shard, from).await.unwrap();
+            let mut offsets = Vec::from_iter(from..36);
+            while let Some(gaps) = &mut gaps
+                && let Some(gap) = gaps.next().await.unwrap()
+            {
+                offsets.retain(|offset| !gap.contains(offset));
+                gaps_seen += 1;
+            }
+            assert_eq!(offsets, kept[kept.partition_point(|offset| *offset < from)..]);
+            assert_eq!(
+                read(Start::Bookmark(bookmark)).await,
+                Vec::from_iter(offsets.iter().map(|it| all[*it as usize]))
+            );
+        }
+    }
+    assert!(gaps_seen > 0, "no trim left a gap");
+}
+
 const RUN_ENTRIES: u32 = 5;
 
 /// What one region's producer was told.

@@ -25,8 +25,15 @@ pub struct TrimShards {
     before: Bookmark,
     /// The shards of each of this region's lanes, with their places. Empty until the first poll.
     lanes: BTreeMap<Lane, Vec<(Shard, PerOrigin<Stamp>)>>,
+    /// How far some shards may be erased. The others may be up to their places.
+    erasable: BTreeMap<Shard, PerOrigin<Stamp>>,
     stage: TrimStage,
 }
+
+/// Makes a trim's checks, and gives its cutoffs and the region's end without trimming.
+struct PlanTrim(TrimShards);
+
+type Planned = Result<(Vec<SharedCutoff>, PerOrigin<Stamp>), TrimError>;
 
 enum TrimStage {
     /// Waiting until the region has what the bookmark's reader had, and it is known to be of this history.
@@ -42,7 +49,23 @@ impl TrimShards {
     pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, before: Bookmark) -> Self {
         let shards = ShardSet::all_known_shards(shards);
         let stage = TrimStage::Following(Box::new(Follow::bookmark(session, &before)));
-        Self { session: session.clone(), shards, before, lanes: BTreeMap::new(), stage }
+        Self {
+            session: session.clone(),
+            shards,
+            before,
+            lanes: BTreeMap::new(),
+            erasable: BTreeMap::new(),
+            stage,
+        }
+    }
+
+    /// Erases these shards up to these places. Whatever else it trims of them is only hidden, under a hold.
+    pub fn erasing(self, erasable: BTreeMap<Shard, PerOrigin<Stamp>>) -> Self {
+        Self { erasable, ..self }
+    }
+
+    pub(crate) fn planning(self) -> impl Operation<Output = Planned> {
+        PlanTrim(self)
     }
 
     fn prepare(&mut self, view: &View) -> Result<(), TrimError> {
@@ -67,6 +90,19 @@ impl TrimShards {
 
     /// Returns whether every lane has committed it.
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, TrimError> {
+        if let Some(end) = self.check(ctx)? {
+            self.stage = TrimStage::Trimming(self.ask_lanes(ctx, &end));
+        }
+        let TrimStage::Trimming(calls) = &mut self.stage else { return Ok(false) };
+        take_answers(ctx, calls).map_err(|(lane, refusal)| match refusal {
+            // A restore has taken the topic, and other lanes may have trimmed.
+            Refusal::UnknownShard(_) => TrimError::Unavailable(lane),
+            refusal => refusal.into(),
+        })
+    }
+
+    /// Gives the region's end, once, when all has been checked.
+    fn check(&mut self, ctx: &mut OpContext) -> Result<Option<PerOrigin<Stamp>>, TrimError> {
         if self.lanes.is_empty() {
             self.prepare(ctx.view)?;
         }
@@ -94,14 +130,10 @@ impl TrimShards {
         {
             let end = place_of(&search.end, ctx.view.origin);
             ctx.cancel_all();
-            self.stage = TrimStage::Trimming(self.ask_lanes(ctx, &end)?);
+            self.check_end(ctx, &end)?;
+            return Ok(Some(end));
         }
-        let TrimStage::Trimming(calls) = &mut self.stage else { return Ok(false) };
-        take_answers(ctx, calls).map_err(|(lane, refusal)| match refusal {
-            // A restore has taken the topic, and other lanes may have trimmed.
-            Refusal::UnknownShard(_) => TrimError::Unavailable(lane),
-            refusal => refusal.into(),
-        })
+        Ok(None)
     }
 
     fn probe_topics(&self, ctx: &mut OpContext) -> Vec<(Lane, CallId)> {
@@ -111,27 +143,39 @@ impl TrimShards {
             BTreeMap::from_iter(shards.filter_map(|(lane, shard)| Some((shard.topic()?, (lane, shard)))));
         unknown.retain(|topic, _| ctx.view.topics.get(topic).is_none());
         let probe = |(lane, shard)| {
-            let cutoffs = vec![SharedCutoff { shards: vec![shard], place: PerOrigin::default() }];
+            let cutoffs = vec![SharedCutoff { shards: vec![shard], ..SharedCutoff::default() }];
             (lane, ctx.ask(Target::Head(lane), |id| Request::Trim { id, lane, cutoffs, seen: Vec::new() }))
         };
         unknown.into_values().map(probe).collect()
     }
 
-    /// Where a reader began is a bound and no entry, so it may lie in a remote epoch that is empty and is never
-    /// admitted. The trim stops at the end there.
-    fn ask_lanes(
-        &self,
-        ctx: &mut OpContext,
-        end: &PerOrigin<Stamp>,
-    ) -> Result<Vec<(Lane, CallId)>, TrimError> {
+    fn check_end(&self, ctx: &OpContext, end: &PerOrigin<Stamp>) -> Result<(), TrimError> {
         let (here, newest) = (ctx.view.origin, ctx.view.after);
         if self.lanes.values().flatten().any(|(_, place)| place[here] > newest.max(end[here])) {
             return Err(TrimError::BeyondEnd);
         }
+        Ok(())
+    }
+
+    /// Where a reader began is a bound and no entry, so it may lie in a remote epoch that is empty and is never
+    /// admitted. The trim stops at the end there.
+    fn cutoffs(&self, shards: &[(Shard, PerOrigin<Stamp>)], end: &PerOrigin<Stamp>) -> Vec<SharedCutoff> {
+        let (mut erased, mut held) = (Vec::new(), Vec::new());
+        for (shard, place) in shards {
+            let erasable = self.erasable.get(shard).unwrap_or(place);
+            erased.push((*shard, erasable));
+            held.extend((!erasable.covers(&place.lowest(end))).then_some((*shard, place)));
+        }
+        let [erased, held] = [erased, held].map(|some| {
+            SharedCutoff::group(some.into_iter().map(|(shard, place)| (shard, place.lowest(end))))
+        });
+        erased.into_iter().chain(held.into_iter().map(|it| SharedCutoff { is_held: true, ..it })).collect()
+    }
+
+    fn ask_lanes(&self, ctx: &mut OpContext, end: &PerOrigin<Stamp>) -> Vec<(Lane, CallId)> {
         let mut calls = Vec::new();
         for (local_lane, shards) in &self.lanes {
-            let cutoffs =
-                SharedCutoff::group(shards.iter().map(|(shard, place)| (*shard, place.lowest(end))));
+            let cutoffs = self.cutoffs(shards, end);
             for lane in self.lanes_like(ctx.view, *local_lane) {
                 // Even a trim of nothing is sent, so that the token's grant is checked.
                 let nothing = cutoffs.is_empty().then_some(&[][..]);
@@ -143,7 +187,7 @@ impl TrimShards {
                 }
             }
         }
-        Ok(calls)
+        calls
     }
 }
 
@@ -174,6 +218,22 @@ impl Operation for TrimShards {
                 calls.first().expect("some lane has yet to answer").0
             }
         }))
+    }
+}
+
+impl Operation for PlanTrim {
+    type Output = Planned;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Planned> {
+        let end = self.0.check(ctx).transpose()?;
+        let mut shards = Vec::from_iter(self.0.lanes.values().flatten().copied());
+        shards.sort_unstable_by_key(|(shard, _)| *shard);
+        Some(end.map(|end| (self.0.cutoffs(&shards, &end), end)))
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Planned {
+        self.0.timeout_error(ctx)?;
+        Err(TrimError::Unavailable(ctx.view.layout.epoch_lane()))
     }
 }
 

@@ -3,15 +3,17 @@
 //! A *place* in that order has a stamp for each origin, and its offset is the sum of each origin's count at that stamp.
 //! The way back, from an offset to a place, is a [search]. See journal/235.
 
+mod gaps;
+mod holds;
 mod interpolation;
 mod search;
 
 use futures::future::try_join_all;
 use sennit_wire::{
-    Bookmark, BookmarkPart, Epoch, EpochVector, Following, Origin, PerOrigin, RunOffset, Shard, ShardSet,
-    Stamp, has_shard, shard_ranges,
+    Bookmark, Epoch, EpochVector, Following, Origin, PerOrigin, RunOffset, Shard, ShardSet, Stamp, has_shard,
 };
 
+pub use self::gaps::Gaps;
 use self::search::{Goal, Search};
 use crate::machine::{CountEntries, Counted, OpenReader};
 use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Topic, Until};
@@ -150,9 +152,7 @@ impl Session {
             {
                 return Ok(sum(&had));
             }
-            let found = search.find(&Goal::Within(&had)).await?;
-            let place = if found.is_exact { Some(found.at) } else { found.before };
-            Ok(sum(&client.count_at(shards, place.ok_or_else(|| client.trimmed(client.origin()))?).await?))
+            Ok(total(&search.last_within(&entries_of(&had)).await?.1))
         })
         .await
     }
@@ -173,20 +173,16 @@ impl Session {
                     return Err(ReadError::Uncounted(inexact.shard));
                 }
             }
-            let Some(began) = search.place_of(offset).await? else {
-                return Err(ReadError::NoSuchOffset {
+            match search.place_of(offset).await? {
+                Some(place) if !search.has_holds() || offset >= search.first_offset().await? => {
+                    Ok(search.bookmark(place))
+                }
+                _ => Err(ReadError::NoSuchOffset {
                     offset,
                     first: search.first_offset().await?,
                     end: sum(&search.at_end),
-                });
-            };
-            let part = BookmarkPart {
-                shards: shard_ranges(shards),
-                began,
-                anchors: search.anchors,
-                ..BookmarkPart::default()
-            };
-            Ok(Bookmark::new(self.client().cluster().id, part))
+                }),
+            }
         })
         .await
     }
@@ -257,7 +253,8 @@ impl Session {
             let backlog = |row: usize| {
                 let (had, all) = (&at_place[row], &at_end[row]);
                 let is_exact =
-                    [had.floor, had.uncounted, all.uncounted].iter().all(|it| places[row].covers(it));
+                    [had.floor, had.uncounted, all.uncounted].iter().all(|it| places[row].covers(it))
+                        && had.is_unknown == PerOrigin::default();
                 let entries = sum(&[*all]).saturating_sub(sum(&[*had]));
                 let next = had.following.iter().filter(|(origin, it)| it.stamp <= end[*origin]);
                 is_exact.then(|| {
@@ -326,7 +323,7 @@ impl Client {
         }
         let at = Stamp::end_of(epoch);
         let counted = self.shared().run(CountEntries::of_origin(shard, origin, at)).await?[0];
-        if at < counted.floor[origin] {
+        if counted.is_unknown[origin] {
             return Err(self.trimmed(origin));
         }
         last_counts.lock().insert((shard, origin), (epoch, counted.entries[origin]));
@@ -335,13 +332,9 @@ impl Client {
 
     /// Fails unless every count is known.
     async fn count(&self, wanted: Vec<(Shard, Place)>) -> Result<Vec<Counted>, ReadError> {
-        let counted = self.shared().run(CountEntries::new(wanted.clone())).await?;
-        for ((_, place), counted) in wanted.iter().zip(&counted) {
-            if let Some((origin, _)) = counted.floor.iter().find(|(origin, floor)| place[*origin] < *floor) {
-                return Err(self.trimmed(origin));
-            }
-        }
-        Ok(counted)
+        let counted = self.shared().run(CountEntries::new(wanted)).await?;
+        let unknown = counted.iter().find_map(|it| it.is_unknown.iter().next());
+        unknown.map_or(Ok(counted), |(origin, _)| Err(self.trimmed(origin)))
     }
 
     async fn count_at(&self, shards: &[Shard], place: Place) -> Result<Vec<Counted>, ReadError> {
@@ -392,7 +385,15 @@ async fn backlogs(
 }
 
 fn sum(counted: &[Counted]) -> u64 {
-    counted.iter().flat_map(|it| it.entries.iter()).map(|(_, entries)| entries).sum()
+    total(&entries_of(counted))
+}
+
+fn total(entries: &[PerOrigin<u64>]) -> u64 {
+    entries.iter().flat_map(PerOrigin::iter).map(|(_, entries)| entries).sum()
+}
+
+fn entries_of(counted: &[Counted]) -> Vec<PerOrigin<u64>> {
+    counted.iter().map(|it| it.entries).collect()
 }
 
 /// Ascending, and each once.

@@ -10,10 +10,13 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use sennit_wire::{Anchor, Epoch, Index, Lane, PerOrigin, Shard, Stamp, Stream, StreamState};
+use sennit_wire::{
+    Anchor, Bookmark, BookmarkPart, Epoch, Index, Lane, PerOrigin, Shard, Stamp, Stream, StreamState,
+    shard_ranges,
+};
 
 use super::interpolation::Interpolation;
-use super::{Place, sum};
+use super::{Place, entries_of, sum, total};
 use crate::machine::{Counted, FindLandmark, Landmark, SampleStamps, place_of};
 use crate::{Client, ReadError, Session};
 
@@ -26,7 +29,9 @@ pub enum Goal<'a> {
     Covering(Box<Place>),
     Offset(u64),
     /// The last place at which no shard has more entries of any origin than these.
-    Within(&'a [Counted]),
+    Within(&'a [PerOrigin<u64>]),
+    /// The first place at which each has at least so many.
+    Reaching(&'a [PerOrigin<u64>]),
 }
 
 pub struct Found {
@@ -41,13 +46,13 @@ pub struct Search<'a> {
     client: &'a Client,
     shards: &'a [Shard],
     pub end: Place,
-    pub anchors: PerOrigin<Anchor>,
+    anchors: PerOrigin<Anchor>,
     /// One for each shard.
     pub at_end: Vec<Counted>,
     /// The lane whose records are searched, and the last that it has dropped. No other lane has dropped a later one.
     lane: Lane,
     start: StreamState,
-    /// Counts are known at the places that cover this.
+    /// Places that do not cover this are taken to be before the goal, since to count there may read old records.
     floor: Place,
     /// Lost records that the search has met, and has taken to be before its goal.
     damage: Option<ReadError>,
@@ -58,8 +63,18 @@ pub struct Search<'a> {
 impl<'a> Search<'a> {
     pub async fn new(session: &'a Session, shards: &'a [Shard]) -> Result<Self, ReadError> {
         let (client, bookmark) = (session.client(), session.end_of(shards).await?);
-        let (end, anchors, mut floor) = (bookmark.lowest_place(), bookmark.anchors.0, Place::default());
-        let at_end = client.count_at(shards, end).await?;
+        let (end, anchors) = (bookmark.lowest_place(), bookmark.anchors.0);
+        Ok(Self { anchors, ..Self::within(client, shards, end, client.count_at(shards, end).await?)? })
+    }
+
+    /// It needs no grant to read, and can give no bookmark.
+    pub fn within(
+        client: &'a Client,
+        shards: &'a [Shard],
+        end: Place,
+        at_end: Vec<Counted>,
+    ) -> Result<Self, ReadError> {
+        let (anchors, mut floor) = (PerOrigin::default(), Place::default());
         at_end.iter().for_each(|counted| floor.merge(&counted.floor));
         let starts = shards.iter().zip(&at_end).map(|(shard, counted)| (*shard, counted.last_dropped));
         let (shard, start) = starts.max_by_key(|(_, start)| start.clock).ok_or(ReadError::NoShards)?;
@@ -78,9 +93,51 @@ impl<'a> Search<'a> {
         })
     }
 
+    pub fn bookmark(&self, began: Place) -> Bookmark {
+        let part = BookmarkPart {
+            shards: shard_ranges(self.shards),
+            began,
+            anchors: self.anchors,
+            ..BookmarkPart::default()
+        };
+        Bookmark::new(self.client.cluster().id, part)
+    }
+
+    /// Whether some entries may be trimmed, and yet be counted.
+    pub fn has_holds(&self) -> bool {
+        self.at_end.iter().any(|counted| counted.erased != counted.floor)
+    }
+
     pub async fn first_offset(&mut self) -> Result<u64, ReadError> {
-        let first = self.find(&Goal::Covering(self.floor.into())).await?.at;
-        Ok(sum(&self.client.count_at(self.shards, first).await?))
+        Ok(self.first_after(|counted| counted.floor).await?.1)
+    }
+
+    /// A place that follows each shard's entries up to its bound, and no entry after the last of those. With its offset.
+    pub async fn first_after(&mut self, bound: fn(&Counted) -> Place) -> Result<(Place, u64), ReadError> {
+        let (bounds, mut highest) = (Vec::from_iter(self.at_end.iter().map(bound)), Place::default());
+        bounds.iter().for_each(|bound| highest.merge(bound));
+        let covering = self.find(&Goal::Covering(highest.into())).await?.at;
+        let wanted = self.shards.iter().copied().zip(bounds).collect();
+        let (passed, gone) =
+            tokio::try_join!(self.client.count_at(self.shards, covering), self.client.count(wanted))?;
+        if sum(&passed) == sum(&gone) {
+            return Ok((covering, sum(&passed)));
+        }
+        // A bound can lie far beyond its origin's last entry.
+        self.look_below_floor();
+        let first = self.find(&Goal::Reaching(&entries_of(&gone))).await?.at;
+        Ok((first, sum(&self.client.count_at(self.shards, first).await?)))
+    }
+
+    /// The last place at which no shard has more entries of any origin than these, and how many they have there.
+    pub async fn last_within(
+        &mut self,
+        limits: &[PerOrigin<u64>],
+    ) -> Result<(Place, Vec<PerOrigin<u64>>), ReadError> {
+        let found = self.find(&Goal::Within(limits)).await?;
+        let place = if found.is_exact { Some(found.at) } else { found.before };
+        let place = place.ok_or_else(|| self.client.trimmed(self.client.origin()))?;
+        Ok((place, entries_of(&self.client.count_at(self.shards, place).await?)))
     }
 
     /// None if no place has the offset.
@@ -94,6 +151,24 @@ impl<'a> Search<'a> {
 
     /// The end must meet or pass the goal.
     pub async fn find(&mut self, goal: &Goal<'_>) -> Result<Found, ReadError> {
+        let found = self.bisect(goal).await?;
+        let is_at_floor = found.before.is_some_and(|before| !before.covers(&self.floor));
+        if found.is_exact || !is_at_floor || matches!(goal, Goal::Covering(_)) {
+            return Ok(found);
+        }
+        let floor = self.floor;
+        self.look_below_floor();
+        if self.floor == floor { Ok(found) } else { self.bisect(goal).await }
+    }
+
+    /// From now on it counts as a reader reads: anywhere that no erased entry follows.
+    fn look_below_floor(&mut self) {
+        self.floor = Place::default();
+        self.at_end.iter().for_each(|counted| self.floor.merge(&counted.dropped));
+        self.offsets.retain(|(_, offset)| offset.is_some());
+    }
+
+    async fn bisect(&mut self, goal: &Goal<'_>) -> Result<Found, ReadError> {
         let start = self.place(&self.start);
         let order = self.compare(start, goal).await?;
         if order.is_ge() {
@@ -218,9 +293,12 @@ impl<'a> Search<'a> {
             Goal::Covering(_) => Ordering::Less,
             Goal::Offset(offset) => self.offset_at(place).await?.map_or(Ordering::Less, |it| it.cmp(offset)),
             Goal::Within(limits) => self.count(place).await?.map_or(Ordering::Less, |counted| {
-                let is_within =
-                    limits.iter().zip(&counted).all(|(limit, it)| limit.entries.covers(&it.entries));
-                if is_within { sum(&counted).cmp(&sum(limits)) } else { Ordering::Greater }
+                let is_within = limits.iter().zip(&counted).all(|(limit, it)| limit.covers(&it.entries));
+                if is_within { sum(&counted).cmp(&total(limits)) } else { Ordering::Greater }
+            }),
+            Goal::Reaching(least) => self.count(place).await?.map_or(Ordering::Less, |counted| {
+                let has_reached = least.iter().zip(&counted).all(|(least, it)| it.entries.covers(least));
+                if has_reached { sum(&counted).cmp(&total(least)) } else { Ordering::Less }
             }),
         })
     }
@@ -244,6 +322,10 @@ impl<'a> Search<'a> {
         match self.client.count_at(self.shards, place).await {
             Err(error @ ReadError::Damaged { .. }) => {
                 self.damage = Some(error);
+                Ok(None)
+            }
+            // Any other such failure means that a trim has overtaken the search.
+            Err(ReadError::Trimmed { .. }) if !self.at_end.iter().all(|it| place.covers(&it.erased)) => {
                 Ok(None)
             }
             counted => counted.map(Some),

@@ -126,14 +126,17 @@ async fn trim(
 ) -> Result<u64, Failure> {
     let Partition { topic, shard } = Partition::find(client, topic, asked.partition_index).await?;
     let (session, shards, base) = (client.session(), [shard], offset_base(&topic));
-    let offsets = session.offsets(shards).await?;
-    let before =
-        if asked.offset == HIGH_WATERMARK { offsets.end } else { (asked.offset as u64).saturating_sub(base) };
-    if before <= offsets.first {
-        return Ok(base + offsets.first);
+    let oldest = session.oldest_offset(shard).await?;
+    let before = match asked.offset {
+        HIGH_WATERMARK => session.end_offset(shards).await?,
+        offset => (offset as u64).saturating_sub(base),
+    };
+    if before <= oldest {
+        return Ok(base + oldest);
     }
+    let (bookmark, _) = session.resume_at(shard, before).await?;
     caller.presence.check()?;
-    session.trim(shards, &session.bookmark_at(shards, before).await?).await.map_err(|error| {
+    session.trim(shards, &bookmark).await.map_err(|error| {
         let kind = match error {
             TrimError::Forbidden => ResponseError::TopicAuthorizationFailed,
             _ if error.is_retryable() => ResponseError::RequestTimedOut,

@@ -126,7 +126,11 @@ async fn prepare(
 async fn bookmark_at(client: &Client, source: &Source, offset: u64) -> Result<Option<Bookmark>, ReadError> {
     let Some(mut offset) = offset.checked_sub(source.base) else { return Ok(None) };
     for _ in 0..source.offsets_per_entry() {
-        match client.session().bookmark_at(source.sets(), offset).await {
+        let found = match source.is_merged() {
+            true => client.session().bookmark_at(source.sets(), offset).await,
+            false => client.session().resume_at(source.shards[0], offset).await.map(|(bookmark, _)| bookmark),
+        };
+        match found {
             Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => offset -= 1,
             Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
             outcome => return outcome.map(Some),

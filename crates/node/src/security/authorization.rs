@@ -64,8 +64,11 @@ impl Permissions<'_> {
             Request::Cutoffs { id, stream, selection } => {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
+            // A trim counts, to learn how far it may erase.
             Request::Count { id, shards, .. } => {
-                (!shards.iter().all(|shard| self.0.grants.read.contains(*shard))).then(|| refused(id))
+                let (read, trim) = (&self.0.grants.read, self.0.grants.trimmable());
+                (!shards.iter().all(|shard| read.contains(*shard) || trim.contains(*shard)))
+                    .then(|| refused(id))
             }
             // A wider reach would keep the name from tokens that share no shard with this one.
             Request::ClaimName { id, reach, .. } => {

@@ -8,7 +8,7 @@ use sennit_wire::{
 };
 
 use super::retention::RetentionMessage;
-use crate::state::{AdmittedHistories, Archives, GenerationHistory, RecentBoots, RunName, TrimPoint};
+use crate::state::{AdmittedHistories, Archives, GenerationHistory, Holds, RecentBoots, RunName, TrimPoint};
 
 /// Between the replicas of one lane. A replica ignores generations older than its own.
 #[derive(Clone, Debug, Wire)]
@@ -144,6 +144,7 @@ pub(crate) struct CommitInfo {
     pub tip: Position,
     pub trims: BTreeMap<Origin, TrimPoint>,
     pub cutoffs: BTreeMap<Origin, Cutoffs>,
+    pub holds: Holds,
     pub archives: Archives,
     pub admitted: AdmittedHistories,
 }

@@ -13,6 +13,9 @@ use super::legacy::SUSPENSION_AGE_MS;
 /// How far applications have trimmed a lane's shards, in each origin's stream.
 pub(crate) type ExplicitCutoffs = BTreeMap<Origin, ShardStamps>;
 
+/// For each origin's stream, the shards whose trimmed entries may be erased only up to a lower stamp, and that stamp.
+pub(crate) type Holds = BTreeMap<Origin, ShardStamps>;
+
 /// The part of a lane's replicated state that says what is gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct RetentionState {
@@ -30,6 +33,8 @@ pub(crate) struct RetentionState {
     /// In the epoch lane: the catalogue has every topic that any region had logged by the time that these epochs were shipped.
     #[wire(since = 5)]
     pub checked: EpochVector,
+    #[wire(since = 7)]
+    pub holds: Holds,
 }
 
 impl RetentionState {
@@ -48,7 +53,28 @@ impl RetentionState {
             }
             RetentionChange::Checked(shipped) => self.checked.merge(&shipped),
             RetentionChange::Age(ages) => self.ages = ages,
-            RetentionChange::Cutoffs(origin, change) => self.cutoffs.entry(origin).or_default().raise(change),
+            RetentionChange::Cutoffs(origin, change) => {
+                let cutoffs = self.cutoffs.entry(origin).or_default();
+                if let Some(holds) = self.holds.get_mut(&origin) {
+                    for (shard, stamp) in change.shards.iter() {
+                        if holds.get(shard).is_some() {
+                            holds.raise(shard, stamp);
+                        }
+                    }
+                    holds.retain(|shard, hold| {
+                        Some(hold.max(cutoffs.of_retention(shard))) < cutoffs.shards.get(shard)
+                    });
+                }
+                cutoffs.raise(change);
+            }
+            RetentionChange::HeldCutoffs(origin, shards) => {
+                let (cutoffs, holds) =
+                    (self.cutoffs.entry(origin).or_default(), self.holds.entry(origin).or_default());
+                for (shard, _) in shards.iter() {
+                    holds.insert(shard, cutoffs.erasable(shard, holds));
+                }
+                cutoffs.raise(Cutoffs { shards, ..Cutoffs::default() });
+            }
             RetentionChange::TopicAge(age_ms, ages) if ages == Ages::default() => {
                 drop(self.topic_ages.remove(&age_ms))
             }
@@ -120,11 +146,15 @@ pub(crate) enum RetentionChange {
     ExtendTrim(Origin, TrimPoint),
     #[wire(tag = 6, since = 5)]
     Checked(EpochVector),
+    /// Explicit cutoffs, with a hold on the entries that they newly pass.
+    #[wire(tag = 7, since = 7)]
+    HeldCutoffs(Origin, ShardStamps),
 }
 
 impl RetentionChange {
     pub fn is_explicit_trim(&self) -> bool {
         matches!(self, Self::Cutoffs(_, change) if !change.shards.is_empty())
+            || matches!(self, Self::HeldCutoffs(..))
     }
 }
 

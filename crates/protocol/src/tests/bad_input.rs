@@ -258,7 +258,7 @@ fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
     let mut region = Region::new(&[&[0, 1]]);
     let (orders, other) = (create_orders(&mut region), TopicId::of("other").unwrap());
     let mut trim = |shard| {
-        let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
+        let cutoffs = vec![SharedCutoff { shards: vec![shard], ..Default::default() }];
         region.ask(0, Request::Trim { id: 0, lane: Lane(0), cutoffs, seen: Vec::new() })
     };
     assert_eq!(trim(other.shard(0)), Some(Response::Retry { lane: Lane(0) }));
@@ -271,7 +271,7 @@ fn a_trim_of_a_topic_that_does_not_exist_is_refused() {
     let mut region = Region::new(&[&[0, 1]]);
     create_orders(&mut region);
     let shard = TopicId::of("other").unwrap().shard(0);
-    let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
+    let cutoffs = vec![SharedCutoff { shards: vec![shard], ..Default::default() }];
     region.ask(0, Request::Trim { id: 7, lane: Lane(0), cutoffs, seen: Vec::new() });
     region.wait(Duration::from_secs(1));
     let refused = Response::Refused { id: 7, refusal: Refusal::UnknownShard(shard) };

@@ -10,9 +10,9 @@
 //! entries, since the snapshot that has them is beyond the cut too (O13).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Shard, Stamp, Stream};
+use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Shard, ShardStamps, Stamp, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
@@ -20,10 +20,13 @@ use crate::catalog::Segment;
 /// If more cutoffs than this move at once, as they do for a new member, any segment may have been cut.
 const MAX_EXAMINED_SHARDS: usize = 4096;
 
+static NO_HOLDS: LazyLock<ShardStamps> = LazyLock::new(ShardStamps::default);
+
 /// What a compaction may drop, as of when it was planned.
 #[derive(Clone, Debug, Default)]
 pub struct DropRules {
     cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
+    holds: BTreeMap<Stream, ShardStamps>,
     shipped: EpochVector,
     /// With a bucket: how far it has all the entries of each stream.
     uploaded: BTreeMap<Stream, Stamp>,
@@ -37,9 +40,10 @@ impl DropRules {
         let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
         // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.
         let is_shipped = record.stream_state().clock <= shipped;
+        let erasable = |shard| cutoffs.erasable(shard, self.holds.get(&stream).unwrap_or(&NO_HOLDS));
         let cutoff = |shard: Shard| match self.uploaded.get(&stream) {
-            Some(uploaded) => cutoffs.of(shard).min(cutoffs.of_retention(shard).max(*uploaded)),
-            None => cutoffs.of(shard),
+            Some(uploaded) => erasable(shard).min(cutoffs.of_retention(shard).max(*uploaded)),
+            None => erasable(shard),
         };
         is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoff(shard).min(shipped)))?
     }
@@ -53,6 +57,21 @@ impl DropRules {
 impl Store {
     pub fn cutoffs(&self, stream: Stream) -> &Cutoffs {
         &self.log(stream).cutoffs
+    }
+
+    /// Where each hold begins. See [`Cutoffs::erasable`].
+    pub fn trim_holds(&self, stream: Stream) -> &ShardStamps {
+        self.retention.holds.get(&stream).unwrap_or(&NO_HOLDS)
+    }
+
+    /// It must come before [`Self::set_cutoffs`] of the same commit.
+    pub fn set_trim_holds(&mut self, stream: Stream, holds: Option<&ShardStamps>) {
+        let holds = holds.unwrap_or(&NO_HOLDS);
+        let before = self.retention.holds.insert(stream, holds.clone()).unwrap_or_default();
+        let log = self.catalog.stream(stream);
+        let released = span(before.differences(holds).map(|(shard, was, _)| (was, log.cutoffs.of(shard))));
+        let marks = if self.options.has_bucket { &mut log.cut_before_upload } else { &mut log.newly_cut };
+        *marks = span(released.into_iter().chain(*marks));
     }
 
     /// Says how many regions [`Self::maintain`] is told about.
@@ -117,7 +136,13 @@ impl Store {
         let cut = self.catalog.streams.iter().filter(|(_, log)| log.cutoffs.version > 0);
         let cutoffs: BTreeMap<_, _> = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
         let uploaded = cutoffs.keys().filter_map(|stream| Some((*stream, self.uploaded(*stream)?))).collect();
-        DropRules { cutoffs, uploaded, shipped: self.retention.shipped, regions: self.retention.regions }
+        DropRules {
+            cutoffs,
+            uploaded,
+            holds: self.retention.holds.clone(),
+            shipped: self.retention.shipped,
+            regions: self.retention.regions,
+        }
     }
 
     /// How far the cluster's retention has got through a segment, when some topic keeps it from taking whole records.

@@ -36,6 +36,8 @@ pub struct Retention {
     pub shipped: EpochVector,
     /// How many regions that counts, retired ones included.
     pub regions: u8,
+    /// Where each hold on a stream's trimmed entries begins.
+    pub holds: BTreeMap<Stream, sennit_wire::ShardStamps>,
     requested: BTreeMap<Stream, TrimLimit>,
     trim_scanned: BTreeMap<Stream, Trim>,
     /// Segments that are out of the catalog, and still on disk, with their sizes.

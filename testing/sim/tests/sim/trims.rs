@@ -96,6 +96,26 @@ fn a_bundle_that_begins_among_trimmed_records_takes_nothing_from_the_region_that
     world.finish();
 }
 
+/// BUG-3074.
+#[test]
+fn entries_under_a_hold_are_hidden_at_once_and_erased_only_when_it_ends() {
+    let mut world = World::healthy(shape(&[3]));
+    let session = world.new_session(EAST);
+    append_all(&mut world, session, 50, 2000);
+    let (_, end) = read(&mut world, EAST, 0.into(), Start::End);
+    world.trim_holding(session, vec![0.into()], end.clone(), &[0.into()]);
+    world.outwait(|world| world.unfinished_operation());
+    assert_eq!(read(&mut world, EAST, 0.into(), Start::Oldest).0, Ok(Vec::new()));
+    assert!(matches!(read(&mut world, EAST, 0.into(), Start::Beginning).0, Err(ReadError::Trimmed { .. })));
+    world.run_for(AMPLE);
+    assert!(held_bytes(&world, NodeId(0)) >= 100_000);
+
+    world.trim(session, vec![0.into()], end);
+    world.run_for(AMPLE);
+    assert!(held_bytes(&world, NodeId(0)) < 30_000);
+    world.finish();
+}
+
 #[test]
 fn a_repair_waits_for_a_copy_at_home_when_the_other_region_has_only_tombstones() {
     Transcript::begin(false);

@@ -7,7 +7,7 @@ use sennit_wire::{
     Selection, Shard, Stamp, Stream, StreamState, Uncountable,
 };
 
-use super::failures::{damaged, forbidden, trimmed};
+use super::failures::{damaged, forbidden};
 use crate::ReadError;
 use crate::machine::calls::{CallId, Target};
 use crate::machine::{OpContext, Operation};
@@ -21,10 +21,13 @@ const LATER_PAGE_BYTES: u32 = 64 << 10;
 /// What is known of one shard at one place, for each origin.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counted {
-    /// None is given for an origin whose place is below its floor.
     pub entries: PerOrigin<u64>,
-    /// Entries up to here are gone.
+    /// There is no count, since an entry beyond the place is erased.
+    pub is_unknown: PerOrigin<bool>,
+    /// These three are as in [`Counting`].
     pub floor: PerOrigin<Stamp>,
+    pub erased: PerOrigin<Stamp>,
+    pub dropped: PerOrigin<Stamp>,
     /// An entry that was stored before 0.5. If the lane knows of any beyond the place, this is one of those.
     pub uncounted: PerOrigin<Stamp>,
     /// If not, no such entry is left up to the place.
@@ -109,10 +112,14 @@ impl CountEntries {
     fn conclude(&mut self, scan: Scan) -> Option<Scan> {
         let (counted, origin, counting) = (&mut self.counted[scan.row], scan.stream.origin, &scan.counting);
         counted.floor[origin] = counting.floor;
+        (counted.erased[origin], counted.dropped[origin]) = (counting.erased, counting.dropped);
+        counted.is_unknown[origin] = counting.at < counting.dropped;
         counted.may_have_uncounted |= counting.may_have_uncounted || counting.uncounted > Stamp::ZERO;
         // The count at the very beginning is zero, and the oldest chunk may be in a bucket.
-        let is_zero = counting.at == Stamp::ZERO && !counted.may_have_uncounted && !counting.finds_following;
-        if counting.at < counting.floor || is_zero {
+        let is_zero = counting.at.max(counting.erased) == Stamp::ZERO
+            && !counted.may_have_uncounted
+            && !counting.finds_following;
+        if counted.is_unknown[origin] || is_zero {
             return None;
         }
         (counted.entries[origin], counted.uncounted[origin]) = (counting.entries(), counting.uncounted);
@@ -163,10 +170,14 @@ impl CountEntries {
                 ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
                 _ => return Err(forbidden(ctx)),
             };
-            outcome.map_err(|why| match why {
-                Uncountable::Trimmed => trimmed(ctx, scan.stream.origin),
-                Uncountable::Lost(loss) => damaged(ctx, loss, None),
-            })?;
+            match outcome {
+                Ok(()) => {}
+                Err(Uncountable::Lost(loss)) => return Err(damaged(ctx, loss, None)),
+                Err(Uncountable::Trimmed) => {
+                    self.counted[scan.row].is_unknown[scan.stream.origin] = true;
+                    continue;
+                }
+            }
             if let Some(scan) = self.conclude(scan) {
                 self.read(ctx, call, scan, LATER_PAGE_BYTES);
             }

@@ -47,7 +47,7 @@ impl FindCutoffs {
             None => {}
             Some(Response::Cutoffs { cutoffs, .. }) => {
                 *call = None;
-                for SharedCutoff { shards, place } in cutoffs {
+                for SharedCutoff { shards, place, .. } in cutoffs {
                     shards.into_iter().for_each(|shard| self.found.entry(shard).or_default().merge(&place));
                 }
             }
@@ -61,7 +61,7 @@ impl FindCutoffs {
 /// Has each of these shards begin after its cutoff, and leaves the bookmark's other shards where they are.
 pub fn skip_cutoffs(bookmark: &mut Bookmark, cutoffs: Vec<SharedCutoff>) {
     let cluster = bookmark.cluster;
-    let piece = |SharedCutoff { shards, place }| {
+    let piece = |SharedCutoff { shards, place, .. }| {
         Bookmark::new(
             cluster,
             BookmarkPart { shards: shard_ranges(&shards), began: place, ..BookmarkPart::default() },

@@ -21,7 +21,7 @@ use super::size::place_at;
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::messages::TopicHorizons;
-use crate::state::legacy::SUSPENSION_AGE_MS;
+use crate::state::legacy::{SUSPENSION_AGE_MS, can_store_holds};
 use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
@@ -114,14 +114,21 @@ pub(crate) fn trim_shards(
     builder.count_as_entry();
     for origin in ctx.setup.cluster.origins() {
         assert!(wanted.iter().all(|it| it.place[origin] <= end[origin]), "T1: a cutoff is beyond the end");
-        let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
-        let shards = shards.filter(|(shard, _)| ctx.setup.layout.of(origin).lane_of(*shard) == lane);
-        raise_shards(ctx, builder, origin, shards);
+        let is_held = |it: &&SharedCutoff| it.is_held && can_store_holds(ctx.store.version());
+        let (held, erased): (Vec<_>, Vec<_>) = wanted.iter().partition(is_held);
+        let [held, erased] = [held, erased].map(|some| {
+            let shards =
+                some.into_iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
+            shards.filter(|(shard, _)| ctx.setup.layout.of(origin).lane_of(*shard) == lane)
+        });
+        raise_shards(ctx, builder, origin, erased);
+        hide_shards(ctx, builder, origin, held);
     }
     Ok(())
 }
 
-pub(super) fn raise_shards(
+/// Raises cutoffs, and puts a hold on the entries that they pass.
+fn hide_shards(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     origin: Origin,
@@ -129,7 +136,24 @@ pub(super) fn raise_shards(
 ) {
     let before = builder.state.retention.cutoffs.get(&origin);
     let shards: ShardStamps =
-        shards.filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.of(*shard))).collect();
+        shards.filter(|(shard, stamp)| before.map_or(Stamp::ZERO, |it| it.of(*shard)) < *stamp).collect();
+    if !shards.is_empty() {
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::HeldCutoffs(origin, shards))));
+    }
+}
+
+/// Raises cutoffs, and ends the holds below them.
+pub(super) fn raise_shards(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    origin: Origin,
+    shards: impl Iterator<Item = (Shard, Stamp)>,
+) {
+    let before = builder.state.retention.cutoffs.get(&origin);
+    let holds = builder.state.retention.holds.get(&origin).cloned().unwrap_or_default();
+    let shards: ShardStamps = shards
+        .filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.erasable(*shard, &holds)))
+        .collect();
     if !shards.is_empty() {
         reached!("a head began to trim shards");
         tracing::debug!(lane = %builder.stream.lane, %origin, shards = shards.len(), "trimming shards");
@@ -146,6 +170,8 @@ fn lanes_of(ctx: &NodeContext, shard: Shard) -> impl Iterator<Item = Lane> {
 fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
     let mut shards: Vec<_> = wanted.iter().flat_map(|it| it.shards.iter().copied()).collect();
     shards.sort_unstable();
+    // One may be both erased and held.
+    shards.dedup();
     shards.iter().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
     let is_on_lane = |origin| shards.iter().all(|shard| layout.of(origin).lane_of(*shard) == lane);
     let is_sound = (0..MAX_ORIGINS as u8).map(Origin).any(is_on_lane) && Selection::Only(shards).fits(layout);

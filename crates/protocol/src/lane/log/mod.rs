@@ -187,12 +187,13 @@ impl Log {
             (self.state.generation_history.clone(), self.state.retention.trims.clone());
         let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.clone());
         let (tip, admitted) = (ctx.tip(self.lane).position, self.admitted_histories(ctx));
-        CommitInfo { generation_history, tip, trims, cutoffs, archives, admitted }
+        let holds = self.state.retention.holds.clone();
+        CommitInfo { generation_history, tip, trims, cutoffs, holds, archives, admitted }
     }
 
     /// Commits or drops the tail, verifies the rest of the log, and drops what the lane has trimmed.
     pub fn handle_commit_info(&mut self, ctx: &mut NodeContext, info: CommitInfo) {
-        let CommitInfo { generation_history, tip, trims, cutoffs, archives, admitted } = info;
+        let CommitInfo { generation_history, tip, trims, cutoffs, holds, archives, admitted } = info;
         // An older account could be from a log that the lane has since gone on without.
         if ctx.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
             return;
@@ -209,7 +210,7 @@ impl Log {
             Comparison::Prefix => {}
         }
         if tip >= self.verified_log(ctx).1 {
-            replace_cutoffs(ctx, self.lane, &cutoffs);
+            replace_cutoffs(ctx, self.lane, &cutoffs, &holds);
             apply_archives(ctx, self.lane, &archives);
             self.heard_trims = PerOrigin::default();
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
@@ -293,7 +294,7 @@ impl Log {
     /// Tells the store what is trimmed, and what is in the bucket unless a member has said more of that.
     pub fn apply_trims(&self, ctx: &mut NodeContext) {
         apply_trims(&mut ctx.store, self.lane, &self.state.retention.trims);
-        apply_cutoffs(&mut ctx.store, self.lane, &self.state.retention.cutoffs);
+        apply_cutoffs(&mut ctx.store, self.lane, &self.state.retention.cutoffs, &self.state.retention.holds);
         if !self.state.archives.is_empty() && self.verified_log(ctx).1 == ctx.tip(self.lane).position {
             apply_archives(ctx, self.lane, &self.state.archives);
         }
@@ -436,7 +437,7 @@ impl Log {
             }
             self.store_key_runs(&mut ctx.store);
             ctx.known.ranges.is_stale = true;
-            replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
+            replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs, &self.state.retention.holds);
             self.apply_trims(ctx);
             ctx.health.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);
         }

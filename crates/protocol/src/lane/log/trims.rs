@@ -7,7 +7,7 @@ use sennit_wire::{Cutoffs, Lane, Origin, Stream};
 
 use super::{Log, RecordBuilder};
 use crate::context::NodeContext;
-use crate::state::{Archives, Change, RetentionChange, TrimPoint};
+use crate::state::{Archives, Change, Holds, RetentionChange, TrimPoint};
 
 /// Lets the store drop what a lane has committed to trimming.
 pub(crate) fn apply_trims(store: &mut Store, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
@@ -38,20 +38,27 @@ pub(crate) fn undo_uncommitted_trim(
 }
 
 /// Gives the store what a lane has committed, unless it has heard of something newer.
-pub(crate) fn apply_cutoffs(store: &mut Store, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
+pub(crate) fn apply_cutoffs(store: &mut Store, lane: Lane, all: &BTreeMap<Origin, Cutoffs>, holds: &Holds) {
     for (&origin, cutoffs) in all {
         if cutoffs.version > store.cutoffs(Stream { lane, origin }).version {
+            store.set_trim_holds(Stream { lane, origin }, holds.get(&origin));
             store.set_cutoffs(Stream { lane, origin }, cutoffs);
         }
     }
 }
 
 /// Gives the store the lane's newest word. That is lower only if the lane was overruled to go on without a trim.
-pub(crate) fn replace_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
+pub(crate) fn replace_cutoffs(
+    ctx: &mut NodeContext,
+    lane: Lane,
+    all: &BTreeMap<Origin, Cutoffs>,
+    holds: &Holds,
+) {
     let none = Cutoffs::default();
     for origin in ctx.setup.cluster.origins() {
         let (stream, cutoffs) = (Stream { lane, origin }, all.get(&origin).unwrap_or(&none));
         if cutoffs != ctx.store.cutoffs(stream) {
+            ctx.store.set_trim_holds(stream, holds.get(&origin));
             ctx.store.set_cutoffs(stream, cutoffs);
         }
     }

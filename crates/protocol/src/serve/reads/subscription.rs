@@ -453,9 +453,10 @@ impl Subscription {
             let cutoffs = ctx.store.cutoffs(stream);
             if cutoffs.is_any_above(&self.read.selection, self.read.seek.after) {
                 reached!("a read began before a cutoff");
+                let erasable = |shard| cutoffs.erasable(shard, ctx.store.trim_holds(stream));
                 page.fragments
                     .iter_mut()
-                    .for_each(|it| *it = chunks_with_tombstones(it, |shard| cutoffs.of(shard)));
+                    .for_each(|it| *it = chunks_with_tombstones(it, |shard| cutoffs.of(shard), erasable));
             }
             if self.is_replay {
                 ctx.flow.scheduler.record_sent(Background::Replay, page.bytes() as u64);

@@ -136,7 +136,7 @@ impl Counter {
         let counting = self
             .begin_counts(ctx, replica, stream, &[shard], CountAt { at, finds_following: false })?
             .pop()?;
-        (counting.next.is_none() && counting.floor <= at).then(|| counting.entries())
+        (counting.next.is_none() && counting.dropped <= at).then(|| counting.entries())
     }
 
     /// Counts as far as memory allows. None if this node cannot count the stream now.
@@ -199,16 +199,31 @@ fn begin(
     through: Tallied,
 ) -> Counting {
     let newest = total.newest.max(through.uncounted);
-    let dropped = ctx.store.trim(stream).newest_dropped(&Selection::Only(vec![shard]));
-    let gone = ctx.store.cutoffs(stream).of(shard).max(dropped);
-    let floor = if gone <= through.watermark { gone.min(newest) } else { gone }.max(total.known_from);
+    let in_records = ctx.store.trim(stream).newest_dropped(&Selection::Only(vec![shard]));
+    let (cutoffs, holds) = (ctx.store.cutoffs(stream), ctx.store.trim_holds(stream));
+    let [floor, erased, dropped] =
+        [cutoffs.of(shard), cutoffs.erasable(shard, holds), Stamp::ZERO].map(|cutoff| {
+            let gone = cutoff.max(in_records);
+            if gone <= through.watermark { gone.min(newest) } else { gone }.max(total.known_from)
+        });
     let next = match () {
         () if newest > at => Some(Seek { after: at, ..Seek::default() }),
         () if through.watermark >= at => None,
         () => Some(Seek { from: through.index + 1, after: through.watermark, ..Seek::default() }),
     };
     let (goal, may_have_uncounted) = (newest.max(at), through.uncounted > floor);
-    Counting { shard, at, floor, next, goal, total: total.entries, may_have_uncounted, ..Counting::default() }
+    Counting {
+        shard,
+        at,
+        floor,
+        erased,
+        dropped,
+        next,
+        goal,
+        total: total.entries,
+        may_have_uncounted,
+        ..Counting::default()
+    }
 }
 
 /// The count after one more page. A failure is left for the client to meet.

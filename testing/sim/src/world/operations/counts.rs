@@ -40,14 +40,13 @@ impl World {
     pub(super) fn judge_counts(&self, stamp: Stamp, answer: Result<Vec<Counted>, ReadError>) {
         let all = match answer {
             Ok(all) => all,
-            Err(ReadError::Trimmed { .. }) if self.shape.may_trim() => return,
             Err(ReadError::Unavailable(_) | ReadError::Outage(_) | ReadError::RolledBack) => return,
             Err(error) => panic!("entries could not be counted: before {stamp}: {error}"),
         };
         let place = self.place_before(stamp);
         for (shard, counted) in (0..).map(Shard).zip(all) {
             for origin in self.cluster.origins() {
-                if place[origin] < counted.floor[origin] {
+                if counted.is_unknown[origin] {
                     assert!(
                         self.shape.may_trim(),
                         "a count was called trimmed: shard {shard} before {stamp}"

@@ -35,11 +35,24 @@ impl World {
 
     /// Begins a trim. [`Self::unfinished_operation`] says when it is over.
     pub fn trim(&mut self, session: SessionId, sets: Vec<ShardSet>, before: Bookmark) {
+        self.trim_holding(session, sets, before, &[]);
+    }
+
+    /// The entries of the `held` shards are only hidden.
+    pub fn trim_holding(
+        &mut self,
+        session: SessionId,
+        sets: Vec<ShardSet>,
+        before: Bookmark,
+        held: &[sennit_wire::Shard],
+    ) {
+        let erasable = held.iter().map(|shard| (*shard, Default::default())).collect();
         let (client, region) = (self.client_of(session), self.home_of(session));
         let number = self.checks.kept.record_trim(region, &sets, before.clone());
         // The history does not know of bookmarks that are used for this, so the session must learn nothing from it.
         let machine = &mut self.clients[client.0].machine;
-        let running = machine.begin(self.now, TrimShards::new(&machine.session(), sets, before));
+        let running =
+            machine.begin(self.now, TrimShards::new(&machine.session(), sets, before).erasing(erasable));
         self.add_operation(client, Operation::Trim(session, number, Box::new(running)));
     }
 

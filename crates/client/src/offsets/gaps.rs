@@ -1,0 +1,84 @@
+//! The offsets of entries that a trim has kept before later ones that it took.
+//!
+//! Another region's bookmark covers no prefix of this region's order. A trim by it leaves **gaps**: offsets whose entries
+//! are trimmed, after some that are kept. Its [holds](super::holds) keep those countable.
+
+use std::ops::Range;
+
+use sennit_wire::{Bookmark, PerOrigin, Shard};
+
+use super::search::Search;
+use super::{Place, despite_trims, total};
+use crate::{ReadError, Session};
+
+/// The offsets that a reader from [`Session::resume_at`] passes over.
+pub struct Gaps {
+    session: Session,
+    shard: Shard,
+    /// Each origin's count of entries, as far as it has looked.
+    passed: PerOrigin<u64>,
+    /// Each origin's count of trimmed entries when the reader was placed. A later trim fails the reader instead.
+    trimmed: PerOrigin<u64>,
+}
+
+impl Gaps {
+    /// They ascend, and none is empty.
+    pub async fn next(&mut self) -> Result<Option<Range<u64>>, ReadError> {
+        if self.passed.covers(&self.trimmed) {
+            return Ok(None);
+        }
+        let shards = [self.shard];
+        let mut search = Search::new(&self.session, &shards).await?;
+        let mut kept = search.at_end[0].entries;
+        for (origin, _) in self.trimmed.iter().filter(|(origin, count)| self.passed[*origin] < *count) {
+            kept[origin] = self.passed[origin];
+        }
+        let mut limits = search.last_within(&[kept]).await?.1[0];
+        let start = total(&[limits]);
+        limits.merge(&self.trimmed);
+        self.passed = search.last_within(&[limits]).await?.1[0];
+        Ok(Some(start..total(&[self.passed])))
+    }
+}
+
+impl Session {
+    /// The offset of the shard's oldest entry, or its end if it has none. That is [`Offsets::first`](super::Offsets::first)
+    /// unless a trim has left [gaps](Gaps).
+    pub async fn oldest_offset(&self, shard: Shard) -> Result<u64, ReadError> {
+        let shards = &[shard];
+        despite_trims(|| async move { self.find_oldest(&mut Search::new(self, shards).await?, shard).await })
+            .await
+    }
+
+    /// Like [`Self::bookmark_at`], for any offset from the [oldest](Self::oldest_offset) on. The bookmark's reader gets
+    /// each entry that is left from there, and their offsets are those that are in no gap.
+    pub async fn resume_at(&self, shard: Shard, offset: u64) -> Result<(Bookmark, Option<Gaps>), ReadError> {
+        let refusal = match self.bookmark_at([shard], offset).await {
+            Err(refusal @ ReadError::NoSuchOffset { first, .. }) if offset < first => refusal,
+            outcome => return Ok((outcome?, None)),
+        };
+        let shards = [shard];
+        let mut search = Search::new(self, &shards).await?;
+        if offset < self.find_oldest(&mut search, shard).await? {
+            return Err(refusal);
+        }
+        let mut place = search.place_of(offset).await?.ok_or(refusal)?;
+        let gaps = self.gaps_after(&search, shard, place).await?;
+        place.merge(&search.at_end[0].floor);
+        Ok((search.bookmark(place), Some(gaps)))
+    }
+
+    async fn find_oldest(&self, search: &mut Search<'_>, shard: Shard) -> Result<u64, ReadError> {
+        let (place, offset) = search.first_after(|counted| counted.erased).await?;
+        if !search.has_holds() {
+            return Ok(offset);
+        }
+        let gap = self.gaps_after(search, shard, place).await?.next().await?;
+        Ok(gap.filter(|gap| gap.start == offset).map_or(offset, |gap| gap.end))
+    }
+
+    async fn gaps_after(&self, search: &Search<'_>, shard: Shard, place: Place) -> Result<Gaps, ReadError> {
+        let counted = self.client().count(vec![(shard, place), (shard, search.at_end[0].floor)]).await?;
+        Ok(Gaps { session: self.clone(), shard, passed: counted[0].entries, trimmed: counted[1].entries })
+    }
+}

@@ -1,0 +1,24 @@
+# BUG-3074: a trim hid records that it kept from Kafka's consumers
+
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** Kafka's consumers cannot fetch a record if a later one in their region's order is already erased. That is so after a trim by another region's bookmark that release 0.5.0 made, and can be in a region that joined or was restored after a trim.
+It takes a partition that several regions wrote at once. A consumer's offset there is out of range.
+
+**How to avoid it.** Read such records with `sennit read --from oldest`.
+
+**How it showed.** In an independent test of consumers, two regions wrote a partition in a split, and both were then trimmed by east's bookmark. That kept far's 100 records, yet no Kafka consumer in far got them.
+
+**Cause.** In far those records come before trimmed ones, and a partition began after its last trimmed record. Their offsets count east's entries before them, and a tombstone does not say how many it stands for, or where they were.
+
+**Fix.** A trim hides all that its bookmark covers, but erases only as far as the first entry that it keeps in this region's order. The client finds that place, and the lane commits a *hold* on the rest. Compaction leaves held entries,
+and a page has one tombstone for each, which counts can use. A partition now begins at its oldest record, and fetches pass over the gaps after that. A later trim, retention or the topic's deletion ends the hold.
+
+Numbering the kept records backwards from the last trimmed one would need no hold, and would reach the remaining cases. But it changes offsets that producers were given.
+
+**Cost.** Held entries take space until the entry before them goes: about a round trip's worth, or a split's. A trim takes a few more round trips, and a search for each shard in which it leaves gaps. It fails, and may be repeated, if counts are unavailable.
+A consumer beyond the oldest record is not told of a gap, since Kafka's protocol could only send it back to the beginning. Holds are in store format 7, so there are none until the upgrade is finalized.
+
+**Test.** `test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offsets`, `entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_had` and `entries_under_a_hold_are_hidden_at_once_and_erased_only_when_it_ends`.
