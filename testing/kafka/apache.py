@@ -21,6 +21,7 @@ DIFFERENCES = {
     "test_every_broker_gives_a_groups_last_commit": "In Kafka, only the group's coordinator does.",
     "test_a_time_finds_the_first_record_that_was_logged_since": "Kafka searches the producers' timestamps.",
     "test_partitions_take_turns_when_an_answer_has_room_for_only_one": "Kafka sends each producer's batch whole.",
+    "test_records_that_were_read_ahead_are_not_sent_once_they_are_trimmed": "Kafka sends each producer's batch whole.",
     "test_keys_go_where_native_clients_put_them_or_are_refused[sarama]": KEYS,
     "test_a_misplaced_key_is_refused_with_the_setting_that_mends_it": KEYS,
     "test_an_idle_producer_goes_on_through_raises": KEYS,

@@ -5,14 +5,17 @@ import json
 import os
 import re
 import signal
+import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
-from clients import FRANZ, PATIENCE_S
+from clients import CONFLUENT, FRANZ, PATIENCE_S, SARAMA, Record
 from members import poll_until
-from wire import EARLIEST, LATEST, Connection, batch
+from wire import EARLIEST, LATEST, METADATA, Connection, batch, one_topic
 
 
 def test_offsets_survive_a_trim(cluster, topic, tmp_path):
@@ -28,6 +31,60 @@ def test_offsets_survive_a_trim(cluster, topic, tmp_path):
         assert broker.fetch(topic, {0: offset})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
     consumed = FRANZ.consume(cluster.bootstrap(), topic, 3)
     assert [(it.offset, it.value) for it in consumed] == [(5, b"a"), (6, b"b"), (7, b"c")]
+
+
+def test_records_that_were_read_ahead_are_not_sent_once_they_are_trimmed(cluster, topic):
+    """BUG-3084."""
+    broker, admin = Connection(cluster.brokers()["east-1"]), AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    broker.produce(topic, batch([b"x" * 10_000] * 20))
+    assert broker.fetch(topic, {0: 0}, max_bytes=1)[0].count == 1
+    assert [it.result().low_watermark for it in admin.delete_records([TopicPartition(topic, 0, 10)]).values()] == [10]
+    time.sleep(0.2)
+    fetched = [broker.fetch(topic, {0: 1})[0] for _ in range(2)]
+    assert [it.count for it in fetched] == [0, 0] and fetched[1].error == KafkaError.OFFSET_OUT_OF_RANGE
+
+
+def test_no_time_is_out_of_range_while_trims_overtake_its_search(cluster, topic):
+    """BUG-3082."""
+    broker, admin = Connection(cluster.brokers()["east-1"]), AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    broker.produce(topic, batch([b"x"] * 50))
+
+    def trim():
+        for offset in range(50):
+            for result in admin.delete_records([TopicPartition(topic, 0, offset)]).values():
+                result.result()
+
+    with ThreadPoolExecutor() as threads:
+        trims = threads.submit(trim)
+        while not trims.done():
+            [(error, offset)] = broker.list_offsets(topic, 0)
+            assert offset >= 0 or error == KafkaError.NOT_LEADER_FOR_PARTITION
+        trims.result()
+    assert broker.list_offsets(topic, 0) == [(0, 49)]
+
+
+def test_an_odd_timestamp_leaves_its_neighbours_alone(cluster, topic):
+    """BUG-3083."""
+    ordinary = Record(b"x", timestamp=1_800_000_000_000)
+    for record in Record(b"x", timestamp=1000 * ordinary.timestamp), ordinary:
+        CONFLUENT.produce(cluster.bootstrap(), topic, [record])
+    assert SARAMA.consume(cluster.bootstrap(), topic, 2)[1] == ordinary
+
+
+def test_an_isolated_broker_turns_its_clients_away(own_cluster):
+    """BUG-3079."""
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "2")
+    topic, (fetcher, asker) = cluster.create_topic(), (Connection(cluster.brokers()["east-1"]) for _ in range(2))
+    only_topic = one_topic(topic, [])[:-4]
+    fetcher.produce(topic, batch([b"x"]))
+    assert fetcher.fetch(topic, {0: 0})[0].count == 1
+    asker.call(METADATA, 1, only_topic)
+    cluster.run("fault", "isolate", "east-1")
+    time.sleep(1.5)
+    asker.send(METADATA, 1, only_topic)
+    with pytest.raises((struct.error, ConnectionError)):
+        fetcher.fetch(topic, {0: 1})
+    assert asker.is_closed_unanswered()
 
 
 def test_a_time_finds_the_first_record_that_was_logged_since(cluster, topic):
@@ -84,6 +141,7 @@ def test_a_backlog_wider_than_the_brokers_memory_is_read_whole_past_consumers_th
     while set(offsets.values()) != {6}:
         for partition, fetched in broker.fetch(topic, offsets).items():
             assert fetched.error == 0 and time.monotonic() < deadline
+            assert fetched.high_watermark == 6, "BUG-3078"
             assert not fetched.count or int.from_bytes(fetched.batch[:8]) == offsets[partition]
             offsets[partition] += fetched.count
 
@@ -129,9 +187,9 @@ def test_a_dead_lane_holds_up_only_its_own_partitions(own_cluster):
     for node in holders[dead]:
         cluster.run("fault", "kill", node)
 
-    # Had it waited for the dead lane, that would have timed out, and its partition would have an error.
+    # Had it waited for the dead lane, that would have timed out, and its partition's error would be NOT_LEADER_FOR_PARTITION.
     fetched = broker.fetch(topic, {dead: 0, alive: 0})
-    assert [(it.error, it.count) for it in fetched.values()] == [(0, 0), (0, 1)]
+    assert [(it.error, it.count) for it in fetched.values()] == [(KafkaError.REPLICA_NOT_AVAILABLE, 0), (0, 1)]
     assert broker.list_offsets(topic, LATEST, [dead, alive]) == [(KafkaError.NOT_LEADER_FOR_PARTITION, -1), (0, 1)]
     assert broker.produce(topic, batch([b"y"]), alive) == (0, 1)
     assert broker.fetch(topic, {dead: 0, alive: 1})[alive].count == 1

@@ -1,5 +1,6 @@
 """A group works in one region at a time, and resumes in another with nothing skipped."""
 
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Consumer, TopicPartition
@@ -7,7 +8,9 @@ from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
+from wire import Connection, one_topic
 
+JOIN_GROUP, SYNC_GROUP = 11, 14
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
 
 
@@ -37,6 +40,29 @@ def test_an_unforced_move_ends_only_once_the_old_members_have_been_told(cluster,
     cluster.run("group", "move", group, "--kafka", "--region", "far")
     poll_for(1, member)
     assert not member.partitions
+    member.close()
+
+
+def test_a_standby_that_still_claims_partitions_is_assigned_none(cluster, topic):
+    """BUG-3321 and BUG-3325. Some clients keep their work until a rebalance completes."""
+
+    def text(string):
+        return struct.pack(">h", len(string)) + string.encode()
+
+    group = new_name()
+    member = Member(cluster.bootstrap(), topic, group)
+    poll_until(lambda: member.partitions and describe(cluster.bootstrap("far"), group).members, member)
+    coordinator = describe(cluster.bootstrap("far"), group).coordinator
+    broker = Connection(f"{coordinator.host}:{coordinator.port}")
+    subscription = struct.pack(">hi", 1, 1) + text(topic) + bytes(4) + one_topic(topic, [bytes(4)])
+    protocols = struct.pack(">i", 1) + text("sticky") + struct.pack(">i", len(subscription)) + subscription
+    joined = broker.call(JOIN_GROUP, 2, text(group) + struct.pack(">iih", 9000, 9000, 0) + text("consumer") + protocols)
+    _, error, generation = joined.take("ihi")
+    _, leader, member_id = (joined.read(joined.take("h")[0]).decode() for _ in range(3))
+    assert error == 0 and leader != member_id
+    synced = broker.call(SYNC_GROUP, 0, text(group) + struct.pack(">i", generation) + text(member_id) + bytes(4))
+    error, _, _, topics = synced.take("hihi")
+    assert (error, topics) == (0, 0)
     member.close()
 
 
@@ -129,7 +155,7 @@ def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(clu
     # This bookmark is later than the commit's, though it covers the same records.
     other = cluster.create_topic()
     cluster.run("append", "--topic", other, "later")
-    cluster.run("read", "--shard", f"{topic},{other}", "--bookmark", bookmark)
+    cluster.run("read", "--topic", f"{topic},{other}", "--bookmark", bookmark)
     cluster.run("trim", "--topic", topic, "--before", bookmark, "--region", "far")
     send(east, topic, range(10, 20))
     assert len(CONFLUENT.consume(far, topic, 10)) == 10

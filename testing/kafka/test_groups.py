@@ -180,6 +180,19 @@ def test_old_commits_are_trimmed_and_the_last_of_each_partition_is_kept(own_clus
     assert committed(bootstrap, "busy") == {0: 299, 1: 7}
 
 
+def test_the_commits_of_deleted_topics_take_up_none_of_a_groups_room(own_cluster):
+    """BUG-3081. Each topic's commits take over half of that."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    for _ in range(2):
+        topic, consumer = cluster.create_topic(1024), Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": "daily"})
+        offsets = [TopicPartition(topic, index, 0, "m" * 4000) for index in range(1024)]
+        for first in range(0, 1024, 128):
+            consumer.commit(offsets=offsets[first : first + 128], asynchronous=False)
+        consumer.close()
+        assert len(committed(cluster.bootstrap(), "daily")) == 1024
+        cluster.run("topic", "delete", topic, "--yes")
+
+
 def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4", "--tls")
     bootstrap, topic = cluster.bootstrap(), cluster.create_topic()

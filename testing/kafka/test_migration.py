@@ -2,15 +2,16 @@
 
 from pathlib import Path
 
-from confluent_kafka import TopicPartition
+from confluent_kafka import Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
 
-from clients import CONFLUENT, FRANZ, JAVA, SARAMA, Record, require
-from members import committed, poll_until
+from clients import CONFLUENT, FRANZ, JAVA, SARAMA, Record, java_tool, require
+from members import committed, poll_until, send
 from real_kafka import real_kafka
-from test_frameworks import THREE_NODES, running
+from test_frameworks import THREE_NODES, restart, running
 
 GUIDE = Path(__file__).parents[2] / "docs/KAFKA_MIGRATION.md"
+GROUPS_TOOL = "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand"
 
 
 def orders(numbers):
@@ -23,7 +24,10 @@ def by_partition(records):
 
 def test_mirror_maker_copies_records_configs_and_a_groups_place(own_cluster, tmp_path):
     require("java")
-    sennit = own_cluster(*THREE_NODES).bootstrap()
+    cluster = own_cluster(*THREE_NODES)
+    cluster.file.write_text(cluster.file.read_text().replace("bytes = 1048576", "bytes = 4194304"))
+    restart(cluster)
+    sennit = cluster.bootstrap()
     with real_kafka(tmp_path, JAVA, 1) as brokers:
         kafka = brokers.bootstrap()
         admin = AdminClient({"bootstrap.servers": kafka})
@@ -38,12 +42,30 @@ def test_mirror_maker_copies_records_configs_and_a_groups_place(own_cluster, tmp
         original = CONFLUENT.consume(kafka, "orders", 1000, group="billing")
         ends = {index: len(records) for index, records in enumerate(by_partition(original))}
 
+        # BUG-3077: an empty partition, a sink's group, a large record, and a name that Sennit refuses.
+        others = [NewTopic(name, 2, 1, config={"max.message.bytes": "4000000"}) for name in ("refunds", "scans", "2027")]
+        for created in admin.create_topics(others).values():
+            created.result()
+        send(kafka, "2027", range(10), 2)
+        send(kafka, "refunds", range(10), 2)
+        assert len(CONFLUENT.consume(kafka, "refunds", 10, group="connect-sink")) == 10
+        for trim in admin.delete_records([TopicPartition("refunds", 1, -1)]).values():
+            trim.result()
+        producer = Producer({"bootstrap.servers": kafka, "message.max.bytes": 4_000_000})
+        producer.produce("scans", b"x" * 2_000_000)
+        assert producer.flush() == 0
+
         settings = GUIDE.read_text().split("```")[1].removeprefix("properties")
         file = tmp_path / "mirror.properties"
         file.write_text(settings.replace("kafka-1:9092", kafka).replace("east-1:9400", sennit))
         with running("org.apache.kafka.connect.mirror.MirrorMaker", file):
             poll_until(lambda: committed(sennit, "billing") == ends)
             assert by_partition(CONFLUENT.consume(sennit, "orders", 1000)) == by_partition(original)
+            poll_until(lambda: committed(sennit, "connect-sink") == {0: 5})
+            command = GUIDE.read_text().split("```")[3].replace("billing", "connect-sink").replace("orders", "refunds")
+            java_tool(GROUPS_TOOL, *command.replace("east-1:9400", sennit).split()[2:])
+            assert committed(sennit, "connect-sink") == {0: 5, 1: 0}
+            poll_until(lambda: [len(entry["data"]) for entry in cluster.read("scans")] == [2_000_000])
             SARAMA.produce(kafka, "orders", orders(range(1100, 1200)))
             resumed = CONFLUENT.consume(sennit, "orders", 100, group="billing")
     assert sorted(resumed, key=lambda it: it.timestamp) == orders(range(1100, 1200))

@@ -175,6 +175,14 @@ impl BatchWriter {
         self.bytes.len()
     }
 
+    /// Whether a record with this timestamp may come next. Each has a difference from the first one's, which some clients
+    /// keep in 32 bits, or in nanoseconds.
+    pub fn suits(&self, timestamp_ms: i64) -> bool {
+        self.count == 0
+            || timestamp_ms.abs_diff(self.base_timestamp_ms) <= i32::MAX as u64
+                && (timestamp_ms < 0) == (self.base_timestamp_ms < 0)
+    }
+
     pub fn push(&mut self, record: &Record) {
         let timestamp_ms = record.timestamp_ms.unwrap_or(-1);
         if self.count == 0 {

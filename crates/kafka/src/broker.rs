@@ -6,6 +6,7 @@ use std::time::Duration;
 use sennit::{Client, ClientOptions, ConnectError};
 use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
 
+use crate::contact::Contact;
 use crate::group::Coordinators;
 use crate::presence::Presence;
 use crate::producer_ids::ProducerIds;
@@ -43,6 +44,7 @@ pub struct Options {
 pub struct Broker {
     pub host: Arc<dyn Host>,
     pub options: Options,
+    pub contact: Contact,
     pub groups: Coordinators,
     pub connections: Arc<Pool>,
     pub request_bytes: Arc<Pool>,
@@ -58,6 +60,7 @@ impl Broker {
     pub fn new(host: Arc<dyn Host>, options: Options) -> Self {
         let max_connections = MAX_CONNECTIONS.min(file_limit() / FILES_PER_CONNECTION) as usize;
         Self {
+            contact: Contact::default(),
             groups: Coordinators::new(host.clone()),
             connections: host.pool("kafka_connections", max_connections),
             request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),

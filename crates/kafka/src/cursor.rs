@@ -7,15 +7,17 @@ use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sennit::{Session, Shard};
 use sennit_gateway::{Fingerprint, Permit};
 use sennit_wire::Wire;
+use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::failure::Failure;
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{ReadAhead, Span};
 use crate::source::Source;
 use crate::window::{ConsumerId, Ending, Window};
 
@@ -52,7 +54,7 @@ impl Cursor {
         readers: Rc<Readers>,
         session: Session,
         source: Source,
-        offset: u64,
+        span @ Span { offset, .. }: Span,
         _permit: Permit,
     ) -> Result<Self, Failure> {
         let token = caller.credentials.authorization.fingerprint;
@@ -63,7 +65,7 @@ impl Cursor {
             consumed: source.consumed.as_ref().map(Wire::to_bytes),
         };
         let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);
-        let reader = Rc::new(ReadAhead::open(session, source, offset, memory, principal).await?);
+        let reader = Rc::new(ReadAhead::open(session, source, span, memory, principal).await?);
         let (id, least_end) =
             (reader.shared.window.borrow_mut().add_consumer(offset), reader.shared.end.get());
         let siblings = readers.0.borrow_mut().entry(key.clone()).or_default().clone();
@@ -88,6 +90,13 @@ impl Cursor {
     /// Whether it must be opened again, since its next records were dropped to save memory.
     pub fn is_lost(&self) -> bool {
         !self.window().serves(self.offset)
+    }
+
+    /// It is lost if records that are waiting for it have been trimmed, or if that cannot be told in time.
+    pub async fn check_for_trims(&self, patience: Duration) {
+        if timeout(patience, self.reader.check_for_trims(self.offset)).await.is_err() {
+            self.reader.shared.window.borrow_mut().end(Ending::Displaced);
+        }
     }
 
     pub fn expects_more(&self) -> bool {

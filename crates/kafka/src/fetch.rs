@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::RemoteHandle;
+use futures::future::{RemoteHandle, join_all};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
@@ -26,7 +26,7 @@ use crate::failure::Failure;
 use crate::fetched::{self, Fetched, size_of_all};
 use crate::frame::{Frame, Request};
 use crate::group::{consumed_by, group_named_by};
-use crate::read_ahead::in_background;
+use crate::read_ahead::{Span, in_background};
 use crate::source::Source;
 
 const MAX_ANSWER_BYTES: usize = 8 << 20;
@@ -36,7 +36,9 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 const BACKLOG_WAIT: Duration = Duration::from_millis(500);
 /// A cursor that no fetch has named for this long is closed.
 const CURSOR_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Clients keep the high watermark that they had.
+/// A fetch waits for the ends of its new partitions, until none has been found for this long.
+const END_WAIT: Duration = Duration::from_secs(2);
+/// It goes only with an error, since some clients would take it for the end.
 const UNKNOWN_END: i64 = -1;
 
 /// The partitions that one connection is reading.
@@ -54,10 +56,15 @@ struct Feed {
     max_bytes: usize,
     named_at: Instant,
     sent_at: Option<Instant>,
+    /// A fetch has waited in vain for its end, so no more do until that is found.
+    is_late: bool,
 }
 
+type Pending<T> = RemoteHandle<Result<T, Failure>>;
+
 enum FeedState {
-    Opening { offset: u64, cursor: RemoteHandle<Result<Box<Cursor>, Failure>> },
+    FindingEnd { offset: u64, found: Pending<(Span, Pending<Box<Cursor>>)> },
+    Opening { span: Span, cursor: Pending<Box<Cursor>> },
     Open(Box<Cursor>),
     Failed(Failure),
 }
@@ -74,12 +81,18 @@ impl Fetcher {
             return request.answer(&FetchResponse::default().with_error_code(code)).map(Frame::from);
         }
         let max_bytes = (asked.max_bytes.max(1) as usize).min(MAX_ANSWER_BYTES);
-        let mut feeds =
-            self.take_feeds(caller, &caller.client().await?, group_named_by(&request.header), &asked);
+        let client = caller.client().await?;
+        let mut feeds = self.take_feeds(caller, &client, group_named_by(&request.header), &asked);
         feeds.sort_by_key(|(_, feed)| feed.sent_at);
         gather(&mut feeds, &asked, max_bytes).await;
+        await_ends(&mut feeds).await;
+        join_all(feeds.iter().filter_map(|(_, feed)| Some(feed.ready_cursor()?.check_for_trims(END_WAIT))))
+            .await;
 
         let ready_bytes: usize = feeds.iter().map(|(_, feed)| feed.ready_bytes()).sum();
+        if ready_bytes == 0 {
+            caller.broker.contact.check(&client).await?;
+        }
         let permit =
             caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes.min(MAX_ANSWER_BYTES)).await;
         let fetched = self.drain(feeds, max_bytes);
@@ -107,12 +120,13 @@ impl Fetcher {
             for asked in &topic.partitions {
                 let name = (topic_name.clone(), asked.partition);
                 let max_bytes = (asked.partition_max_bytes.max(1) as usize).min(MAX_PARTITION_BYTES);
-                let feed = match self.feeds.remove(&name).filter(|feed| feed.is_at(asked.fetch_offset)) {
-                    Some(kept) => Feed { max_bytes, ..kept },
-                    None => {
+                let feed = match self.feeds.remove(&name) {
+                    Some(kept) if kept.is_at(asked.fetch_offset) => Feed { max_bytes, ..kept },
+                    last => {
+                        let is_late = last.is_some_and(|last| last.is_late);
                         let state = open(caller, &self.readers, client, group.as_ref(), &topic_name, asked)
                             .unwrap_or_else(FeedState::Failed);
-                        Feed { name, state, max_bytes, named_at: now, sent_at: None }
+                        Feed { name, state, max_bytes, named_at: now, sent_at: None, is_late }
                     }
                 };
                 feeds.push((feeds.len(), feed));
@@ -121,7 +135,7 @@ impl Fetcher {
         feeds
     }
 
-    /// Each feed's part of the answer, in the request's order. Those that have not failed are kept for the next fetch.
+    /// Each feed's part of the answer, in the request's order. Those that are late or have not failed are kept for the next fetch.
     fn drain(&mut self, feeds: Vec<(usize, Feed)>, max_bytes: usize) -> Vec<Fetched> {
         let (now, mut sent_bytes) = (Instant::now(), 0);
         let mut partitions = vec![Fetched::default(); feeds.len()];
@@ -130,10 +144,17 @@ impl Fetcher {
                 Ok((records, end)) => {
                     sent_bytes += size_of_all(&records);
                     let sent_at = if records.is_empty() { feed.sent_at } else { Some(now) };
-                    self.feeds.insert(feed.name.clone(), Feed { named_at: now, sent_at, ..feed });
+                    self.feeds
+                        .insert(feed.name.clone(), Feed { named_at: now, sent_at, is_late: false, ..feed });
                     Fetched { error_code: 0, high_watermark: end, batches: records }
                 }
-                Err(failure) => refuse(&feed.name, failure),
+                Err(failure) => {
+                    let refusal = refuse(&feed.name, failure);
+                    if feed.is_late || feed.is_awaited() {
+                        self.feeds.insert(feed.name.clone(), Feed { named_at: now, is_late: true, ..feed });
+                    }
+                    refusal
+                }
             };
         }
         partitions
@@ -143,17 +164,27 @@ impl Fetcher {
 impl Feed {
     fn is_at(&self, asked: i64) -> bool {
         match &self.state {
-            FeedState::Opening { offset, .. } => *offset as i64 == asked,
+            FeedState::FindingEnd { offset, .. } | FeedState::Opening { span: Span { offset, .. }, .. } => {
+                *offset as i64 == asked
+            }
             FeedState::Open(cursor) => cursor.offset() as i64 == asked && !cursor.is_lost(),
             FeedState::Failed(_) => false,
         }
     }
 
-    fn ready_bytes(&self) -> usize {
+    fn is_awaited(&self) -> bool {
+        matches!(self.state, FeedState::FindingEnd { .. }) && !self.is_late
+    }
+
+    fn ready_cursor(&self) -> Option<&Cursor> {
         match &self.state {
-            FeedState::Open(cursor) => cursor.ready_bytes(),
-            _ => 0,
+            FeedState::Open(cursor) if cursor.ready_bytes() > 0 => Some(cursor),
+            _ => None,
         }
+    }
+
+    fn ready_bytes(&self) -> usize {
+        self.ready_cursor().map_or(0, Cursor::ready_bytes)
     }
 
     fn may_be_behind(&self) -> bool {
@@ -166,13 +197,19 @@ impl Feed {
     /// Whether waiting could add nothing to its part of the answer.
     fn is_complete(&self) -> bool {
         match &self.state {
-            FeedState::Opening { .. } => false,
+            FeedState::FindingEnd { .. } | FeedState::Opening { .. } => false,
             FeedState::Open(cursor) => !cursor.expects_more() || cursor.ready_bytes() >= self.max_bytes,
             FeedState::Failed(_) => true,
         }
     }
 
     fn watch(&mut self, context: &mut Context<'_>) {
+        if let FeedState::FindingEnd { found, .. } = &mut self.state
+            && let Poll::Ready(found) = found.poll_unpin(context)
+        {
+            self.state =
+                found.map_or_else(FeedState::Failed, |(span, cursor)| FeedState::Opening { span, cursor });
+        }
         if let FeedState::Opening { cursor, .. } = &mut self.state
             && let Poll::Ready(opened) = cursor.poll_unpin(context)
         {
@@ -186,7 +223,11 @@ impl Feed {
     /// Its records, and its high watermark.
     fn take(&mut self, spare_bytes: usize, needs_one: bool) -> Result<(Vec<Bytes>, i64), Failure> {
         match &mut self.state {
-            FeedState::Opening { .. } => Ok((Vec::new(), UNKNOWN_END)),
+            FeedState::FindingEnd { .. } => Err(Failure::new(
+                ResponseError::ReplicaNotAvailable,
+                "the partition's lane is slow to answer",
+            )),
+            FeedState::Opening { span, .. } => Ok((Vec::new(), span.end as i64)),
             FeedState::Open(cursor) => {
                 let records = cursor.take_batches(self.max_bytes.min(spare_bytes), needs_one)?;
                 cursor.share();
@@ -213,7 +254,7 @@ fn open(
     };
     let (client, topic, index) = (client.clone(), topic.clone(), asked.partition);
     let (caller, readers, group) = (caller.clone(), readers.clone(), group.cloned());
-    let cursor = in_background(async move {
+    let found = in_background(async move {
         let mut source = Source::find(&client, &topic, index).await?;
         if offset < source.base {
             return Err(Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's"));
@@ -222,9 +263,28 @@ fn open(
             let partition = (topic.to_string(), index as u32);
             source.consumed = consumed_by(&caller, &client, &group, &partition, offset).await?;
         }
-        Cursor::open(&caller, readers, client.session(), source, offset, permit).await.map(Box::new)
+        let session = client.session();
+        let span = Span { offset, end: source.base + session.end_offset(source.sets()).await? };
+        let open =
+            async move { Cursor::open(&caller, readers, session, source, span, permit).await.map(Box::new) };
+        Ok((span, in_background(open)))
     });
-    Ok(FeedState::Opening { offset, cursor })
+    Ok(FeedState::FindingEnd { offset, found })
+}
+
+async fn await_ends(feeds: &mut [(usize, Feed)]) {
+    let mut awaited = Vec::from_iter(feeds.iter_mut().map(|(_, feed)| feed).filter(|feed| feed.is_awaited()));
+    while !awaited.is_empty() {
+        let before = awaited.len();
+        let progress = poll_fn(|context| {
+            awaited.iter_mut().for_each(|feed| feed.watch(context));
+            awaited.retain(|feed| feed.is_awaited());
+            if awaited.len() < before { Poll::Ready(()) } else { Poll::Pending }
+        });
+        if timeout(END_WAIT, progress).await.is_err() {
+            return;
+        }
+    }
 }
 
 /// Waits until enough is ready, or the request's time is up.

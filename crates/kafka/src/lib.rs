@@ -11,6 +11,7 @@
 //! | `presence` | Is its caller still waiting? |
 //! | `compression`, `batch` | How are records encoded? |
 //! | `producer_ids` | How does an idempotent producer get its id? |
+//! | `contact` | Is this broker in touch with its region? |
 //! | `broker` | What do all connections share, and who is calling? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
 //! | `in_flight` | Is a producer held back by its own limit? |
@@ -32,6 +33,7 @@ mod bounds;
 mod broker;
 mod compression;
 mod connection;
+mod contact;
 mod cursor;
 mod failure;
 mod fetch;

@@ -43,6 +43,7 @@ pub async fn describe(
 ) -> Result<MetadataResponse> {
     let version = header.request_api_version;
     let (host, client) = (&caller.broker.host, caller.client().await?);
+    caller.broker.contact.check(&client).await?;
     let may_create = caller.broker.options.creates_topics && request.allow_auto_topic_creation;
     let mut found = Vec::new();
     let mut missing = Vec::new();

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, RemoteHandle};
-use sennit::{Entry, Gaps, ReadError, Reader, Session, Start, Until};
+use sennit::{Bookmark, Entry, Gaps, ReadError, Reader, Session, Start, Until};
 use sennit_gateway::{Holder, Permit, Pool};
 use sennit_wire::Principal;
 use tokio::sync::Notify;
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::batch::BatchWriter;
 use crate::source::Source;
-use crate::window::{Ending, Window};
+use crate::window::{Ending, Firsts, Window};
 
 /// As the default `batch.size` of Kafka's producer.
 const BATCH_BYTES: usize = 16 << 10;
@@ -35,6 +35,8 @@ const RESERVATION_BYTES: usize = 5 << 20;
 const TURN: Duration = Duration::from_secs(1);
 /// How often it asks for the partition's end, while records are being sent.
 const END_INTERVAL: Duration = Duration::from_secs(1);
+/// Records that may have been read longer ago than this are checked for trims before they are sent.
+const TRIM_LEASE: Duration = Duration::from_millis(100);
 /// About what a record takes beyond its key, value and headers.
 const RECORD_OVERHEAD_BYTES: usize = 8;
 /// The last header of each record of a merged topic. It names the record's own topic and partition.
@@ -43,7 +45,19 @@ const SOURCE_HEADER: &[u8] = b"sennit-source";
 /// The task ends when this is dropped.
 pub struct ReadAhead {
     pub shared: Rc<Shared>,
+    session: Session,
+    /// How far the partition is trimmed, and when that was asked.
+    trimmed: RefCell<Option<(Bookmark, Instant)>>,
+    opened_at: Instant,
+    start: Bookmark,
     _task: RemoteHandle<()>,
+}
+
+/// Where a consumer begins, and where its partition ended when it asked.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub offset: u64,
+    pub end: u64,
 }
 
 /// What the task and its consumers both use.
@@ -85,19 +99,20 @@ impl ReadAhead {
     pub async fn open(
         session: Session,
         source: Source,
-        offset: u64,
+        Span { offset, end }: Span,
         memory: Arc<Pool>,
         principal: Principal,
     ) -> Result<Self, ReadError> {
         let (abort, eviction) = AbortHandle::new_pair();
         let (holder, shards) = (Holder { principal, abort }, source.sets());
         let base = source.base;
-        let end = base + session.end_offset(shards.clone()).await?;
         let reservation = match offset < end {
             true => Some(Reservation::new(memory.acquire(&holder, RESERVATION_BYTES).await)),
             false => None,
         };
+        let opened_at = Instant::now();
         let (reader, numbering) = read_from(&session, &source, offset).await?;
+        let (start, own_session) = (reader.bookmark(), session.clone());
         let window = Window::starting_at(offset).into();
         let shared = Rc::new(Shared { window, end: end.into(), taken: Notify::new() });
         let mut filler = Filler {
@@ -126,7 +141,36 @@ impl ReadAhead {
             }
             shared.window.borrow_mut().end(Ending::Displaced);
         };
-        Ok(Self { shared, _task: in_background(task) })
+        Ok(Self {
+            shared,
+            session: own_session,
+            trimmed: None.into(),
+            opened_at,
+            start,
+            _task: in_background(task),
+        })
+    }
+
+    /// Has its consumers find their places again if a trim has taken any record that is waiting from this offset on.
+    pub async fn check_for_trims(&self, offset: u64) {
+        let asked_at = self.trimmed.borrow().as_ref().map_or(self.opened_at, |(_, at)| *at);
+        let now = Instant::now();
+        if now - asked_at >= TRIM_LEASE && self.may_be_old(offset) {
+            match self.session.trimmed(&self.start).await {
+                Ok(trimmed) => *self.trimmed.borrow_mut() = Some((trimmed, now)),
+                Err(_) => return self.shared.window.borrow_mut().end(Ending::Displaced),
+            }
+        }
+        let mut window = self.shared.window.borrow_mut();
+        if self.trimmed.borrow().as_ref().is_some_and(|(trimmed, _)| window.has_any_of(offset, trimmed)) {
+            window.end(Ending::Displaced);
+        }
+    }
+
+    /// Consumers that keep up cost no round trip. Behind a large window, records may have waited in the reader too.
+    fn may_be_old(&self, offset: u64) -> bool {
+        let window = self.shared.window.borrow();
+        window.age_from(offset) >= TRIM_LEASE || window.bytes_from(offset) > SMALL_WINDOW_BYTES
     }
 }
 
@@ -135,7 +179,7 @@ impl Filler {
     async fn fill(&mut self, mut reader: Reader) {
         let shared = self.shared.clone();
         self.take(Ok(&[])).await;
-        while self.fit_in_memory() {
+        while !shared.window.borrow().is_displaced() && self.fit_in_memory() {
             let wants_more = {
                 let window = shared.window.borrow();
                 window.ending.is_none() && window.unsent_bytes() < MAX_UNSENT_BYTES
@@ -187,7 +231,7 @@ impl Filler {
                 // No record may follow, so an empty batch brings consumers to the end.
                 let mut batch = BatchWriter::new(gap.end - 1, 0);
                 batch.leave_out();
-                self.shared.window.borrow_mut().push(batch);
+                self.shared.window.borrow_mut().push(batch, Firsts::default());
             } else if entries.is_empty() {
                 return Ok(());
             }
@@ -209,21 +253,24 @@ impl Filler {
         let unwanted = &mut self.numbering.unwanted;
         let mut window = self.shared.window.borrow_mut();
         let mut left_bytes: usize = entries.iter().map(size_of_record).sum();
-        let mut open = None::<BatchWriter>;
+        let (mut open, mut firsts) = (None::<BatchWriter>, Firsts::default());
         let counted = entries.iter().take_while(|entry| entry.has_offset()).count();
         for entry in &entries[..counted] {
-            let bytes = size_of_record(entry);
+            let (bytes, timestamp_ms) = (size_of_record(entry), timestamp_ms(entry));
             for &shard in entry.shards().iter().filter(|shard| self.source.has(**shard)) {
                 if *unwanted > 0 {
                     *unwanted -= 1;
                     continue;
                 }
-                if let Some(full) = open.take_if(|batch| batch.size() + bytes > BATCH_BYTES) {
-                    window.push(full);
+                if let Some(full) =
+                    open.take_if(|batch| batch.size() + bytes > BATCH_BYTES || !batch.suits(timestamp_ms))
+                {
+                    window.push(full, std::mem::take(&mut firsts));
                 }
+                firsts.note(shard, entry.stamp);
                 let label = self.source.label(shard);
                 let mut record = entry.to_rich();
-                record.timestamp_ms.get_or_insert_with(|| timestamp_ms(entry));
+                record.timestamp_ms.get_or_insert(timestamp_ms);
                 if let Some(label) = &label {
                     record.headers.push((SOURCE_HEADER, Some(label.as_bytes())));
                 }
@@ -238,7 +285,9 @@ impl Filler {
             }
             left_bytes -= bytes;
         }
-        open.into_iter().for_each(|batch| window.push(batch));
+        if let Some(last) = open {
+            window.push(last, firsts);
+        }
         entries.get(counted).map_or(Ok(()), |entry| Err(ReadError::Uncounted(entry.shards()[0])))
     }
 }

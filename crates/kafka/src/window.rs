@@ -2,20 +2,40 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use sennit::{Bookmark, Shard, Stamp};
 
 use crate::batch::BatchWriter;
 use crate::failure::Failure;
 
 #[derive(Default)]
 pub struct Window {
-    batches: VecDeque<(Boundary, Bytes)>,
+    batches: VecDeque<(Boundary, Batch)>,
     /// Where the next batch will begin.
     next: Boundary,
     places: BTreeMap<ConsumerId, Place>,
     /// Why no more batches will come.
     pub ending: Option<Ending>,
+}
+
+struct Batch {
+    bytes: Bytes,
+    firsts: Firsts,
+    made_at: Instant,
+}
+
+/// A batch's first entry from each shard and origin. A trim that takes any of its records takes one of these.
+#[derive(Default)]
+pub struct Firsts(Vec<(Shard, Stamp)>);
+
+impl Firsts {
+    pub fn note(&mut self, shard: Shard, stamp: Stamp) {
+        if !self.0.iter().rev().any(|(known, first)| *known == shard && first.origin() == stamp.origin()) {
+            self.0.push((shard, stamp));
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,7 +53,7 @@ struct Place {
 }
 
 pub enum Ending {
-    /// Others needed its memory. Its consumers find their places again.
+    /// Others needed its memory, or a trim took some of its records. Its consumers find their places again.
     Displaced,
     /// Each consumer is told once it has had every batch.
     Failed(Failure),
@@ -63,13 +83,28 @@ impl Window {
 
     /// Whether a batch begins there, or may yet, or a failure is due there.
     pub fn serves(&self, offset: u64) -> bool {
-        self.boundary_from(offset).offset == offset && !matches!(self.ending, Some(Ending::Displaced))
+        self.boundary_from(offset).offset == offset && !self.is_displaced()
     }
 
-    pub fn push(&mut self, batch: BatchWriter) {
+    pub fn is_displaced(&self) -> bool {
+        matches!(self.ending, Some(Ending::Displaced))
+    }
+
+    /// How long the batch at this offset has waited.
+    pub fn age_from(&self, offset: u64) -> Duration {
+        self.batches.get(self.index_from(offset)).map_or(Duration::ZERO, |(_, batch)| batch.made_at.elapsed())
+    }
+
+    /// Whether the bookmark covers any record from this offset on.
+    pub fn has_any_of(&self, offset: u64, bookmark: &Bookmark) -> bool {
+        let mut firsts = self.batches.range(self.index_from(offset)..).flat_map(|(_, batch)| &batch.firsts.0);
+        firsts.any(|(shard, stamp)| bookmark.place_on(*shard, stamp.origin()) >= Some(*stamp))
+    }
+
+    pub fn push(&mut self, batch: BatchWriter, firsts: Firsts) {
         let (offset, batch) = (batch.next_offset(), Bytes::from(batch.finish()));
         let next = Boundary { offset, bytes_before: self.next.bytes_before + batch.len() };
-        self.batches.push_back((self.next, batch));
+        self.batches.push_back((self.next, Batch { bytes: batch, firsts, made_at: Instant::now() }));
         self.next = next;
         self.wake_consumers();
     }
@@ -78,7 +113,9 @@ impl Window {
         if matches!(ending, Ending::Displaced) {
             self.batches = VecDeque::new();
         }
-        self.ending = Some(ending);
+        if !self.is_displaced() {
+            self.ending = Some(ending);
+        }
         self.wake_consumers();
     }
 
@@ -115,12 +152,12 @@ impl Window {
         }
         let (mut taken, mut bytes, mut after) = (Vec::new(), 0, self.next.offset);
         for (start, batch) in self.batches.range(self.index_from(offset)..) {
-            bytes += batch.len();
+            bytes += batch.bytes.len();
             if bytes > max_bytes && !(needs_one && taken.is_empty()) {
                 after = start.offset;
                 break;
             }
-            taken.push(batch.clone());
+            taken.push(batch.bytes.clone());
         }
         self.place(id).offset = after;
         (taken, after)
@@ -164,7 +201,7 @@ mod tests {
     fn push_two_records(window: &mut Window) {
         let mut batch = BatchWriter::new(window.next_offset(), 0);
         (0..2).for_each(|_| batch.push(&Record::default()));
-        window.push(batch);
+        window.push(batch, Firsts::default());
     }
 
     #[test]

@@ -15,7 +15,7 @@ use sennit_wire::{
 
 pub use self::gaps::Gaps;
 use self::search::{Goal, Search};
-use crate::machine::{CountEntries, Counted, OpenReader};
+use crate::machine::{CountEntries, Counted, FindTrimmed, OpenReader};
 use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Topic, Until};
 
 type Place = PerOrigin<Stamp>;
@@ -201,6 +201,11 @@ impl Session {
             backlogs(client, shards, &at_end, |row| places[row].lowest(&end)).await
         })
         .await
+    }
+
+    /// A bookmark of the same shards that covers what trims, and topics' own retentions, have taken of them in this region.
+    pub async fn trimmed(&self, of: &Bookmark) -> Result<Bookmark, ReadError> {
+        self.client().shared().run(FindTrimmed::new(of)).await
     }
 
     /// A whole topic may have been raised since it was looked up.

@@ -20,6 +20,7 @@ use tracing::{debug, warn};
 
 use super::log::Log;
 use super::membership::{Identity, Joiner, Membership, text};
+use super::standby::revoke;
 use super::stored::{Commit, PartitionName, Stored};
 use super::takeover::{Mover, log_claim, move_here};
 
@@ -31,6 +32,9 @@ const HEARTBEAT_LEASE: Duration = Duration::from_secs(2);
 const INITIAL_DELAY: Duration = Duration::from_millis(300);
 /// Some clients ask again at once when they are told to stand by.
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
+const STANDBY_ID_PREFIX: &str = "standby-";
+/// A standby that takes longer to ask for its assignment joins again.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_GROUP_BYTES: usize = 8 << 20;
 /// For what is stored of a shard's groups, and as much again for their members.
@@ -50,6 +54,8 @@ struct Live {
     bytes: usize,
     /// When the reason that each group stands by was last logged.
     warned_at: BTreeMap<String, Instant>,
+    /// The answer that awaits each standby whose work is being [revoked](revoke), by its id, and since when.
+    revocations: BTreeMap<String, (SyncGroupResponse, Instant)>,
 }
 
 struct LiveGroup {
@@ -120,15 +126,7 @@ impl Coordinator {
         can_be_offered_id: bool,
     ) -> Result<JoinGroupResponse, ResponseError> {
         let name = request.group_id.as_str();
-        let (read, group) = match self.admit(name).await {
-            // It must stand by, and this is the one code after which sarama joins again however often it gets it.
-            Err(ResponseError::CoordinatorLoadInProgress) => {
-                let who = Identity { id: &request.member_id, instance: None };
-                self.with_members(name, |members, now| members.leave(who, now))?;
-                return Err(ResponseError::UnknownMemberId);
-            }
-            admitted => admitted?,
-        };
+        let Some((read, group)) = self.try_admit(name).await? else { return self.stand_by(request).await };
         let joiner = Joiner {
             client_id: client_id.into(),
             new_id: format!("{client_id:.200}-{:032x}", fastrand::u128(..)),
@@ -161,7 +159,31 @@ impl Coordinator {
         Ok(response)
     }
 
+    async fn stand_by(&self, request: &JoinGroupRequest) -> Result<JoinGroupResponse, ResponseError> {
+        let who = Identity { id: &request.member_id, instance: None };
+        self.with_members(&request.group_id, |members, now| members.leave(who, now)).ok();
+        let id = format!("{STANDBY_ID_PREFIX}{:032x}", fastrand::u128(..));
+        let answers = revoke(request, id.clone());
+        if answers.is_none() || request.member_id.starts_with(STANDBY_ID_PREFIX) {
+            sleep(STANDBY_DELAY).await;
+        }
+        match (answers, &mut *self.live.lock()) {
+            (Some((joined, synced)), Some(live)) if live.bytes <= MAX_SHARD_BYTES => {
+                live.bytes += revocation_bytes(&synced);
+                live.revocations.insert(id, (synced, Instant::now()));
+                Ok(joined)
+            }
+            // This is the one code after which sarama joins again however often it gets it.
+            _ => Err(ResponseError::UnknownMemberId),
+        }
+    }
+
     pub async fn sync(&self, request: &SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {
+        let revocation =
+            self.live.lock().as_mut().and_then(|it| it.revocations.remove(request.member_id.as_str()));
+        if let Some((synced, _)) = revocation {
+            return Ok(synced);
+        }
         let answer = self.with_members(&request.group_id, |members, now| members.sync(request, now))?;
         let response = answer.await.or(Err(ResponseError::NotCoordinator))?;
         if response.error_code == 0 {
@@ -226,16 +248,11 @@ impl Coordinator {
         // No region may have a commit before what was consumed, or produced from that.
         self.log.client().barrier().await.map_err(unavailable)?;
         let (read, mut change) = self.admit(name).await?;
-        let is_kept = |partition: &PartitionName| !commits.contains_key(partition);
-        let kept_bytes = self.log.read(name, |group| {
-            let kept = group.commits.iter().filter(|(partition, _)| is_kept(partition));
-            kept.map(|(partition, (_, commit))| commit.bytes(partition)).sum::<usize>()
-        });
-        let bytes =
-            kept_bytes.unwrap_or(0) + commits.iter().map(|(it, commit)| commit.bytes(it)).sum::<usize>();
-        let grows = bytes > self.log.read(name, Stored::bytes).unwrap_or(0);
-        if bytes > MAX_GROUP_BYTES || grows && self.log.bytes() > MAX_SHARD_BYTES + MAX_GROUP_BYTES {
-            return Err(ResponseError::InvalidCommitOffsetSize);
+        if !self.has_room(name, &commits) {
+            self.log.drop_dead_commits().await;
+            if !self.has_room(name, &commits) {
+                return Err(ResponseError::InvalidCommitOffsetSize);
+            }
         }
         // The version is taken with the check, so that no later generation's commit has a lower one.
         let version = self.with_members(name, |members, now| {
@@ -245,6 +262,17 @@ impl Coordinator {
             commits.into_iter().map(|(partition, commit)| (partition, (version, commit))).collect();
         change.activity.set_busy(version);
         self.log.write(&read, name, &change).await.map_err(unavailable)
+    }
+
+    fn has_room(&self, name: &str, commits: &BTreeMap<PartitionName, Commit>) -> bool {
+        let kept_bytes = self.log.read(name, |group| {
+            let kept = group.commits.iter().filter(|(partition, _)| !commits.contains_key(*partition));
+            kept.map(|(partition, (_, commit))| commit.bytes(partition)).sum::<usize>()
+        });
+        let bytes =
+            kept_bytes.unwrap_or(0) + commits.iter().map(|(it, commit)| commit.bytes(it)).sum::<usize>();
+        let grows = bytes > self.log.read(name, Stored::bytes).unwrap_or(0);
+        bytes <= MAX_GROUP_BYTES && (!grows || self.log.bytes() <= MAX_SHARD_BYTES + MAX_GROUP_BYTES)
     }
 
     pub async fn delete(&self, name: &str) -> Result<(), ResponseError> {
@@ -284,6 +312,15 @@ impl Coordinator {
 
     /// Waits until this region has the group. It returns what a change begins from, and the place to guard that from.
     async fn admit(&self, name: &str) -> Result<(Bookmark, Stored), ResponseError> {
+        let admitted = self.try_admit(name).await?;
+        if admitted.is_none() {
+            sleep(STANDBY_DELAY).await;
+        }
+        admitted.ok_or(ResponseError::CoordinatorLoadInProgress)
+    }
+
+    /// None if the group's clients must stand by.
+    async fn try_admit(&self, name: &str) -> Result<Option<(Bookmark, Stored)>, ResponseError> {
         let here = self.log.client().origin();
         loop {
             let read = self.log.renew().await.map_err(unavailable)?;
@@ -291,13 +328,13 @@ impl Coordinator {
             match self.log.read(name, Stored::without_commits) {
                 None if self.log.bytes() > MAX_SHARD_BYTES => return Err(ResponseError::GroupMaxSizeReached),
                 None if self.log.client().cluster().regions.len() == 1 => {
-                    return Ok((read, Stored::new(Claim::first(here).in_term(term))));
+                    return Ok(Some((read, Stored::new(Claim::first(here).in_term(term)))));
                 }
                 None => log_claim(&self.log, &read, name, Stored::new(Claim::proposed(here).in_term(term)))
                     .await
                     .map_err(unavailable)?,
                 Some(group) if group.claim.lets_work(here) => {
-                    return Ok((read, Stored { claim: group.claim.settled(), ..group }));
+                    return Ok(Some((read, Stored { claim: group.claim.settled(), ..group })));
                 }
                 Some(_) => {
                     _ = self.with_group(name, |group| self.dismiss_if_moved(name, &mut group.members))?
@@ -305,8 +342,7 @@ impl Coordinator {
             }
             if let Err(reason) = move_here(&self.log, name, Mover::Client).await {
                 self.warn_of_standby(name, &reason);
-                sleep(STANDBY_DELAY).await;
-                return Err(ResponseError::CoordinatorLoadInProgress);
+                return Ok(None);
             }
         }
     }
@@ -376,6 +412,8 @@ impl Coordinator {
             group.members.bytes() > 0 || !group.is_logged() || self.attendance_due(name, group).is_some()
         });
         live.bytes = live.groups.values().map(|group| group.members.bytes()).sum();
+        live.revocations.retain(|_, (_, since)| since.elapsed() < REVOCATION_TIMEOUT);
+        live.bytes += live.revocations.values().map(|(synced, _)| revocation_bytes(synced)).sum::<usize>();
         live.groups.iter().filter(|(_, group)| !group.is_logged()).map(|(name, _)| name.clone()).collect()
     }
 
@@ -423,6 +461,10 @@ impl Coordinator {
         }
         Some(group)
     }
+}
+
+fn revocation_bytes(synced: &SyncGroupResponse) -> usize {
+    2 * size_of_val(synced) + synced.assignment.len() + synced.protocol_name.as_ref().map_or(0, |it| it.len())
 }
 
 /// Clients then look for the coordinator, and ask again.

@@ -84,8 +84,10 @@ impl Coordinators {
     /// A shard's groups as they are now, whichever broker coordinates them. None if there has never been a group.
     pub(super) async fn visit(&self, shard: Shard) -> Result<Option<Arc<Log>>, ResponseError> {
         let mut slot = self.visited[shard.number() as usize].lock().await;
-        // This fails if a snapshot has replaced what it had yet to read.
+        // This fails if a snapshot has replaced what it had yet to read. A visitor forgets nothing, so it also begins again
+        // whenever a coordinator would write a snapshot.
         if let Some(log) = &*slot
+            && !log.is_snapshot_due()
             && log.catch_up().await.is_ok()
         {
             return Ok(slot.clone());

@@ -15,7 +15,14 @@ use crate::broker::Caller;
 use crate::failure::Failure;
 
 pub fn group_named_by(header: &RequestHeader) -> Option<&str> {
-    header.client_id.as_deref()?.strip_prefix(GROUP_PREFIX)
+    let name = header.client_id.as_deref()?.strip_prefix(GROUP_PREFIX)?;
+    // Streams extends its `client.id` for each consumer. Those that load state must get every record.
+    match name.rsplit_once("-StreamThread-") {
+        Some((group, rest)) => rest.strip_suffix("-consumer")?.parse::<u32>().ok().map(|_| group),
+        None => {
+            Some(name).filter(|it| !it.ends_with("-restore-consumer") && !it.ends_with("-global-consumer"))
+        }
+    }
 }
 
 /// What a fetch from this offset leaves out. A consumer that has gone back before the group's commit gets everything.
@@ -33,4 +40,26 @@ pub async fn consumed_by(
     let Some(log) = log else { return Ok(None) };
     let last = last_commit(client, &log, group, partition).await.map_err(unavailable)?;
     bookmark_unless_rewound(client, partition, last, offset).await.map_err(unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_the_consumers_of_streams_only_the_main_one_names_its_group() {
+        for (client_id, group) in [
+            ("sums", None),
+            ("_group.sums", Some("sums")),
+            ("_group.sums-StreamThread-12-consumer", Some("sums")),
+            ("_group.sums-StreamThread-1-restore-consumer", None),
+            ("_group.sums-StateUpdater-1-restore-consumer", None),
+            ("_group.sums-global-consumer", None),
+        ] {
+            assert_eq!(
+                group_named_by(&RequestHeader::default().with_client_id(Some(client_id.into()))),
+                group
+            );
+        }
+    }
 }

@@ -3,10 +3,12 @@
 //! A coordinator begins by appending a record with a tag, and guards all of its writes with that tag. So once its successor
 //! has read the shard, nothing more of its own can land. Its state comes only from reading, its own writes included.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
 use sennit::{Bookmark, Client, Conditions, Entry, Origin, Reader, Session, Shard, Stamp, Start, Until};
 use sennit_wire::{GUARD_LEASE, Wire};
@@ -15,6 +17,7 @@ use tracing::warn;
 use super::roster::{Roster, RosterId};
 use super::state::State;
 use super::stored::{Commit, PartitionName, Record, Stored, Version};
+use crate::source::Source;
 
 const TAG: &str = "coordinator";
 const ENTRY_OVERHEAD_BYTES: usize = 32;
@@ -206,8 +209,29 @@ impl Log {
         progress.replay_bytes > SNAPSHOT_AFTER_BYTES.max(threshold) || progress.oldest.is_some_and(is_old)
     }
 
+    /// Lets go of the commits of deleted topics. That needs no record, since they [count for nothing](super::offsets::last_commit).
+    pub async fn drop_dead_commits(&self) {
+        let (topics, mut dead) = (self.state().committed_topics(), BTreeMap::new());
+        for (topic, versions) in topics {
+            // Each of those commits follows its topic's creation, so an unknown topic is a deleted one.
+            match Source::find(self.client(), &topic, 0).await {
+                Ok(source) if source.base > 0 => dead.insert(topic, (versions, Some(source.base))),
+                Err(it) if it.kind == ResponseError::UnknownTopicOrPartition => {
+                    dead.insert(topic, (versions, None))
+                }
+                _ => continue,
+            };
+        }
+        self.state().drop_commits(|topic, version, commit| {
+            let is_older = |base| commit.bookmark.is_some() && commit.offset < base;
+            dead.get(topic)
+                .is_some_and(|(versions, base)| versions.contains(version) && base.is_none_or(is_older))
+        });
+    }
+
     /// Writes every group again, and trims what came before.
     pub async fn snapshot(&self) -> Result<()> {
+        self.drop_dead_commits().await;
         let read = self.catch_up().await?;
         let (replaced_bytes, began_at) =
             (self.progress.lock().replay_bytes, (SystemTime::now(), Instant::now()));

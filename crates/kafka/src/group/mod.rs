@@ -5,15 +5,17 @@
 //!
 //! | Module | Its question |
 //! |---|---|
-//! | `membership` | Who is in a group, and when is it rebalanced? |
+//! | `membership`, `consumer` | Who is in a group, and when is it rebalanced? |
 //! | `stored`, `roster` | What is kept of a group, and of its members? |
 //! | `state` | When is a group idle, and when does it expire? |
 //! | `log` | How is that read and written, and how are coordinators fenced? |
 //! | `takeover` | How does a group come to this region? |
+//! | `standby` | How is a member stopped that goes on working here? |
 //! | `coordinator`, `coordinators` | Who holds a shard's groups, and what does it log? |
 //! | `offsets` | What does a commit mean, here and in another region? |
 //! | `filter` | Which records does a group that has moved not need again? |
 
+mod consumer;
 mod coordinator;
 mod coordinators;
 mod filter;
@@ -21,6 +23,7 @@ mod log;
 mod membership;
 mod offsets;
 mod roster;
+mod standby;
 mod state;
 mod stored;
 mod takeover;
@@ -67,7 +70,10 @@ enum Access {
 
 pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
     match request.key {
-        ApiKey::FindCoordinator => request.answer(&find_coordinator(caller, request.decode()?).await),
+        ApiKey::FindCoordinator => {
+            caller.broker.contact.check(&caller.client().await?).await?;
+            request.answer(&find_coordinator(caller, request.decode()?).await)
+        }
         ApiKey::JoinGroup => request
             .answer(&join(caller, &request.header, request.decode()?).await.unwrap_or_else(refused_join)),
         ApiKey::SyncGroup => {

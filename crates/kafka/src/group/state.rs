@@ -3,13 +3,13 @@
 //! **No wall clock decides anything here.** A group's idle time is what coordinators have counted on their monotonic
 //! clocks since its last activity. Snapshots carry the count on, so a failover can only make a group last longer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit::Origin;
 
 use super::roster::Rosters;
-use super::stored::{EXPIRY, Record, Stored, Version};
+use super::stored::{Commit, EXPIRY, Record, Stored, Version};
 
 /// A deletion is kept for longer than any region keeps what it deleted.
 const FORGET_AFTER: Duration = EXPIRY.saturating_add(Duration::from_secs(24 * 3600));
@@ -132,6 +132,23 @@ impl State {
         changes
     }
 
+    /// The name of each topic that has commits, and the versions of those.
+    pub fn committed_topics(&self) -> BTreeMap<String, BTreeSet<Version>> {
+        let mut topics = BTreeMap::<&String, BTreeSet<_>>::new();
+        for ((topic, _), (version, _)) in self.groups.values().flat_map(|group| &group.stored.commits) {
+            topics.entry(topic).or_default().insert(*version);
+        }
+        topics.into_iter().map(|(topic, versions)| (topic.clone(), versions)).collect()
+    }
+
+    pub fn drop_commits(&mut self, is_dead: impl Fn(&str, &Version, &Commit) -> bool) {
+        for Group { stored, .. } in self.groups.values_mut() {
+            self.group_bytes -= stored.bytes();
+            stored.commits.retain(|(topic, _), (version, commit)| !is_dead(topic, version, commit));
+            self.group_bytes += stored.bytes();
+        }
+    }
+
     /// Forgets old deletions, and returns records that say all the rest.
     pub fn snapshot(&mut self, max_record_bytes: usize) -> Vec<Record> {
         let is_old = |_: &String, group: &mut Group| group.stored.is_deleted() && group.idle >= FORGET_AFTER;
@@ -158,7 +175,6 @@ mod tests {
     use sennit::machine::Claim;
     use sennit_wire::Wire;
 
-    use super::super::stored::Commit;
     use super::*;
 
     const HERE: Origin = Origin(0);

@@ -3,7 +3,6 @@
 //! A rebalance has two rounds. Every member joins, which begins a **generation**. Then one of them, the leader, gives each
 //! an assignment.
 
-mod consumer;
 mod logged;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +16,8 @@ use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse};
 use kafka_protocol::protocol::StrBytes;
 use tokio::sync::oneshot::{self, Receiver, Sender};
+
+use super::consumer;
 
 /// As Kafka's `group.min.session.timeout.ms` and `group.max.session.timeout.ms`.
 const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 6_000..=1_800_000;

@@ -11,6 +11,9 @@ use bytes::{Buf, Bytes};
 
 const PROTOCOL_TYPE: &str = "consumer";
 
+/// Some partitions of each of some topics.
+type Work<'a> = BTreeMap<&'a [u8], BTreeSet<i32>>;
+
 /// Whether two subscriptions name the same topics. Any that is not understood must be the same in full.
 pub fn has_same_topics(protocol_type: &str, one: &[u8], other: &[u8]) -> bool {
     one == other || protocol_type == PROTOCOL_TYPE && topics(one).is_some_and(|it| Some(it) == topics(other))
@@ -22,27 +25,39 @@ pub fn has_same_partitions(protocol_type: &str, one: &[Bytes], other: &[Bytes]) 
         || protocol_type == PROTOCOL_TYPE && partitions(one).is_some_and(|it| Some(it) == partitions(other))
 }
 
-fn topics(mut input: &[u8]) -> Option<BTreeSet<&[u8]>> {
-    input.try_get_i16().ok()?;
-    (0..input.try_get_u32().ok()?).map(|_| take_name(&mut input)).collect()
+fn topics(mut subscription: &[u8]) -> Option<BTreeSet<&[u8]>> {
+    take_topics(&mut subscription)
 }
 
-fn partitions(assignments: &[Bytes]) -> Option<BTreeMap<&[u8], BTreeSet<i32>>> {
-    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-    for mut input in assignments.iter().map(|it| &it[..]).filter(|it| !it.is_empty()) {
-        input.try_get_i16().ok()?;
-        for _ in 0..input.try_get_u32().ok()? {
-            let indexes = all.entry(take_name(&mut input)?).or_default();
-            for _ in 0..input.try_get_u32().ok()? {
-                indexes.insert(input.try_get_i32().ok()?);
-            }
+fn partitions(assignments: &[Bytes]) -> Option<Work<'_>> {
+    let mut all = Work::new();
+    for assignment in assignments.iter().filter(|it| !it.is_empty()) {
+        for (topic, indexes) in take_work(&mut assignment.get(size_of::<i16>()..)?)? {
+            all.entry(topic).or_default().extend(indexes);
         }
     }
-    all.retain(|_, indexes| !indexes.is_empty());
     Some(all)
 }
 
-fn take_name<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+/// It takes the subscription's version too.
+pub fn take_topics<'a>(input: &mut &'a [u8]) -> Option<BTreeSet<&'a [u8]>> {
+    input.try_get_i16().ok()?;
+    (0..input.try_get_u32().ok()?).map(|_| take_name(input)).collect()
+}
+
+pub fn take_work<'a>(input: &mut &'a [u8]) -> Option<Work<'a>> {
+    let mut work = Work::new();
+    for _ in 0..input.try_get_u32().ok()? {
+        let indexes = work.entry(take_name(input)?).or_default();
+        for _ in 0..input.try_get_u32().ok()? {
+            indexes.insert(input.try_get_i32().ok()?);
+        }
+    }
+    work.retain(|_, indexes| !indexes.is_empty());
+    Some(work)
+}
+
+pub fn take_name<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = input.try_get_u16().ok()?;
     input.split_off(..usize::from(length))
 }
