@@ -1,6 +1,6 @@
 # 255: Kafka's groups share one topic, whose records are a join
 
-2027-01-08. Status: in use. Code: `crates/kafka/src/group/mod.rs`, `crates/kafka/src/group/log.rs`, `crates/kafka/src/group/stored.rs`.
+2027-01-08. Status: in use. Code: `crates/kafka/src/group/mod.rs`, `crates/kafka/src/group/log.rs`, `crates/client/src/recipes/kafka_groups/stored.rs`.
 
 ## The problem
 

@@ -14,6 +14,7 @@ from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import CONFLUENT, FRANZ, PATIENCE_S, SARAMA, Record
+from conftest import BINARY
 from members import poll_until
 from wire import EARLIEST, LATEST, METADATA, Connection, batch, one_topic
 
@@ -96,6 +97,18 @@ def test_a_time_finds_the_first_record_that_was_logged_since(cluster, topic):
     broker.produce(topic, batch([b"after"]))
     found = [broker.list_offsets(topic, when) for when in [0, between, between + 3_600_000, 2**63 - 1]]
     assert found == [[(0, 0)], [(0, 3)], [(0, -1)], [(0, -1)]]
+
+
+FAR_BACK = pytest.param(1500, marks=pytest.mark.xfail(bool(BINARY), reason="BUG-3159", raises=AssertionError, strict=True))
+
+
+@pytest.mark.parametrize("later", [5, FAR_BACK])
+def test_a_time_finds_a_record_that_its_producer_dated_ahead(cluster, topic, later):
+    broker, ahead = Connection(cluster.brokers()["east-1"]), int(time.time() + 1800) * 1000
+    broker.produce(topic, batch([b"before"] * 3))
+    CONFLUENT.produce(cluster.bootstrap(), topic, [Record(b"ahead", timestamp=ahead)])
+    broker.produce(topic, batch([b"after"] * later))
+    assert [broker.list_offsets(topic, when) for when in (ahead, ahead + 1)] == [[(0, 3)], [(0, -1)]]
 
 
 def test_partitions_take_turns_when_an_answer_has_room_for_only_one(cluster):

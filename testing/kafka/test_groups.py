@@ -193,6 +193,19 @@ def test_the_commits_of_deleted_topics_take_up_none_of_a_groups_room(own_cluster
         cluster.run("topic", "delete", topic, "--yes")
 
 
+def test_a_trim_behind_a_snapshot_stops_at_a_groups_commit(cluster, topic, tmp_path):
+    """BUG-3151."""
+    group, bookmark = new_name(), tmp_path / "bookmark"
+    send(cluster.bootstrap(), topic, range(10))
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": group})
+    consumer.commit(offsets=[TopicPartition(topic, 0, 4)], asynchronous=False)
+    consumer.close()
+    cluster.read(topic, "--bookmark", bookmark)
+    cluster.run("snapshot", "save", topic, "--bookmark", bookmark, stdin="state")
+    cluster.run("snapshot", "trim", topic, "--topic", topic)
+    assert [int(entry["data"]) for entry in cluster.read(topic, "--from", "oldest")] == list(range(4, 10))
+
+
 def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4", "--tls")
     bootstrap, topic = cluster.bootstrap(), cluster.create_topic()

@@ -706,10 +706,8 @@ pub enum SnapshotError {
     Trim(TrimError),
     #[error("no entry was trimmed, since the place of the consumer group {name} is not known: {error}")]
     Group { name: String, error: GroupError },
-    #[error(
-        "no entry was trimmed, since the consumer group {0} may need it and the token may not look; \
-         grant reading _group.{0}, or all"
-    )]
+    /// For Kafka's groups, the name is that of their topic.
+    #[error("no entry was trimmed, since {}", unreadable_group(.0))]
     GroupForbidden(String),
     #[error(
         "no entry was trimmed, since {0} has not been heard from and may have a consumer group that needs it; \
@@ -734,6 +732,14 @@ wrap_unless_forbidden!(SnapshotError:
     Read(ReadError) unless ReadError::Forbidden,
     Append(AppendError) unless AppendError::Refused(Refused::Because(Refusal::Forbidden)),
     Trim(TrimError) unless TrimError::Forbidden);
+
+fn unreadable_group(name: &str) -> String {
+    let (who, log) = match name {
+        sennit_wire::KAFKA_GROUPS_TOPIC => ("Kafka's groups".into(), name.into()),
+        _ => (format!("the consumer group {name}"), format!("_group.{name}")),
+    };
+    format!("{who} may need it and the token may not look; grant reading {log}, or all")
+}
 
 impl SnapshotError {
     /// Whether to save, load or trim again, from the beginning.

@@ -80,6 +80,8 @@ pub use reader::Reader;
 pub use recipes::group::{
     GroupMove, GroupPlace, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange,
 };
+#[doc(hidden)]
+pub use recipes::kafka_groups;
 pub use recipes::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use recipes::state_machine::{Functions, SharedStateMachine, StateMachine, StateOptions, UPDATE_HEADER};
 pub use recipes::topic_size::TopicSize;

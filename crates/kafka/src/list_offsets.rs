@@ -11,19 +11,23 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use sennit::{Client, ReadError, Session, Start, Until};
+use sennit::{Client, Entry, ReadError, Session, Stamp, Start, Until};
 use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::failure::Failure;
-use crate::read_ahead::timestamp_ms;
+use crate::read_ahead::{read_from, timestamp_ms};
 use crate::source::Source;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// A trim can overtake the search for a time. No time is out of range, so the search begins again.
 const MAX_ATTEMPTS: usize = 8;
+/// How many records before its answer must be older than a time, for the search to end.
+const LOOK_BACK: u64 = 1000;
 const CONCURRENT_LOOKUPS: usize = 1024;
+/// Each search for a time holds what a reader fetches ahead.
+const CONCURRENT_SEARCHES: usize = 32;
 /// Once some lookups have ended and no other does for this long, the client is told to ask again about the rest. So a
 /// lane that is down does not keep it from the other partitions.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,11 +38,12 @@ pub async fn list(caller: &Caller, request: ListOffsetsRequest) -> Result<ListOf
     client.barrier().await?;
     let asked =
         request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |asked| (topic, asked)));
+    let has_times = asked.clone().any(|(_, asked)| asked.timestamp >= 0);
     let mut lookups = stream::iter(asked.enumerate())
         .map(|(position, (topic, asked))| {
             find(client, &topic.name, asked).map(move |found| (position, found))
         })
-        .buffer_unordered(CONCURRENT_LOOKUPS);
+        .buffer_unordered(if has_times { CONCURRENT_SEARCHES } else { CONCURRENT_LOOKUPS });
     let mut found: HashMap<_, _> = lookups.next().await.into_iter().collect();
     while let Ok(Some((position, outcome))) = timeout(STRAGGLER_TIMEOUT, lookups.next()).await {
         found.insert(position, outcome);
@@ -58,7 +63,6 @@ pub async fn list(caller: &Caller, request: ListOffsetsRequest) -> Result<ListOf
     Ok(ListOffsetsResponse::default().with_topics(topics.collect()))
 }
 
-/// A time is searched for among the log's times, and not the producers'.
 async fn find(
     client: &Client,
     topic: &str,
@@ -72,9 +76,8 @@ async fn find(
         EARLIEST => Ok(nothing.with_offset((source.base + oldest_offset(&session, &source).await?) as i64)),
         ..0 => Err(Failure::new(ResponseError::UnsupportedVersion, "that kind of offset is not supported")),
         ms => {
-            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64);
             for _ in 0..MAX_ATTEMPTS {
-                match first_since(&session, &source, time).await {
+                match first_since(&session, &source, ms).await {
                     Err(ReadError::Trimmed { .. } | ReadError::NoSuchOffset { .. }) => {}
                     found => return Ok(found?),
                 }
@@ -91,33 +94,53 @@ async fn oldest_offset(session: &Session, source: &Source) -> Result<u64, ReadEr
     }
 }
 
+/// The first record that was logged since then, or an earlier one whose producer dated it so. Only the log's times have
+/// an index, so it finds those by reading backwards, twice as far each time, for as long as it meets any.
 async fn first_since(
     session: &Session,
     source: &Source,
-    time: SystemTime,
+    ms: i64,
 ) -> Result<ListOffsetsPartitionResponse, ReadError> {
-    match first_from(session, source, Start::Time(time)).await {
-        Err(ReadError::Trimmed { .. }) => {
-            let oldest = match oldest_offset(session, source).await? {
-                offset if source.is_merged() => Start::Offset(offset),
-                offset => Start::Bookmark(session.resume_at(source.shards[0], offset).await?.0),
-            };
-            first_from(session, source, oldest).await
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64);
+    let (oldest, end) = tokio::try_join!(oldest_offset(session, source), session.end_offset(source.sets()))?;
+    let logged =
+        async { session.read(source.sets(), Start::Time(time), Until::End).await?.next().await.transpose() };
+    let mut found = match logged.await {
+        Err(ReadError::Trimmed { .. }) => first_dated(session, source, oldest, None, i64::MIN).await?,
+        logged => logged?,
+    };
+    let (mut answer, mut offset, mut step) = (ListOffsetsPartitionResponse::default(), end, LOOK_BACK);
+    loop {
+        if let Some(entry) = &found {
+            let uncounted = ReadError::Uncounted(source.shards[0]);
+            offset = session.offset_of(source.sets(), entry.stamp).await?.ok_or(uncounted)?;
+            answer = answer.with_offset((source.base + offset) as i64).with_timestamp(timestamp_ms(entry));
         }
-        found => found,
+        if offset <= oldest {
+            return Ok(answer);
+        }
+        let (from, before) = (offset.saturating_sub(step).max(oldest), found.map(|entry| entry.stamp));
+        found = first_dated(session, source, from, before, ms).await?;
+        if found.is_none() {
+            return Ok(answer);
+        }
+        step = step.saturating_mul(2);
     }
 }
 
-async fn first_from(
+/// The first entry whose timestamp is at least `ms`, from one of the log's offsets up to some entry or the end.
+async fn first_dated(
     session: &Session,
-    source @ Source { shards, base, .. }: &Source,
-    start: Start,
-) -> Result<ListOffsetsPartitionResponse, ReadError> {
-    let nothing = ListOffsetsPartitionResponse::default();
-    let Some(entry) = session.read(source.sets(), start, Until::End).await?.next().await.transpose()? else {
-        return Ok(nothing);
-    };
-    let offset =
-        session.offset_of(source.sets(), entry.stamp).await?.ok_or(ReadError::Uncounted(shards[0]))?;
-    Ok(nothing.with_offset((base + offset) as i64).with_timestamp(timestamp_ms(&entry)))
+    source: &Source,
+    from: u64,
+    before: Option<Stamp>,
+    ms: i64,
+) -> Result<Option<Entry>, ReadError> {
+    let (mut reader, _) = read_from(session, source, source.base + from, Until::End).await?;
+    while let Some(entry) = reader.next().await.transpose()?.filter(|entry| Some(entry.stamp) != before) {
+        if timestamp_ms(&entry) >= ms {
+            return Ok(Some(entry));
+        }
+    }
+    Ok(None)
 }

@@ -81,7 +81,7 @@ struct Filler {
 
 /// How a reader's entries differ from the consecutive offsets that were asked for.
 #[derive(Default)]
-struct Numbering {
+pub struct Numbering {
     /// So many records come first that are not wanted. A reader cannot start among the offsets of one atomic entry.
     unwanted: u64,
     gaps: Option<Gaps>,
@@ -111,7 +111,7 @@ impl ReadAhead {
             false => None,
         };
         let opened_at = Instant::now();
-        let (reader, numbering) = read_from(&session, &source, offset).await?;
+        let (reader, numbering) = read_from(&session, &source, offset, Until::Forever).await?;
         let (start, own_session) = (reader.bookmark(), session.clone());
         let window = Window::starting_at(offset).into();
         let shared = Rc::new(Shared { window, end: end.into(), taken: Notify::new() });
@@ -298,19 +298,20 @@ impl Reservation {
     }
 }
 
-async fn read_from(
+pub async fn read_from(
     session: &Session,
     source: &Source,
     offset: u64,
+    until: Until,
 ) -> Result<(Reader, Numbering), ReadError> {
     if !source.is_merged() {
         let (bookmark, gaps) = session.resume_at(source.shards[0], offset - source.base).await?;
-        let reader = session.read(source.sets(), Start::Bookmark(bookmark), Until::Forever).await?;
+        let reader = session.read(source.sets(), Start::Bookmark(bookmark), until).await?;
         return Ok((reader, Numbering { gaps, ..Numbering::default() }));
     }
     let (max_early, mut early) = (source.offsets_per_entry() - 1, 0);
     loop {
-        match session.read(source.sets(), Start::Offset(offset - source.base - early), Until::Forever).await {
+        match session.read(source.sets(), Start::Offset(offset - source.base - early), until).await {
             Err(ReadError::NoSuchOffset { offset, first, end })
                 if early < max_early && first < offset && offset < end =>
             {

@@ -406,7 +406,7 @@ fn listed(sets: impl IntoIterator<Item = impl Into<ShardSet>>) -> Result<Vec<Sha
     ShardSet::all_known_shards(sets).ok_or(ReadError::ByKey)
 }
 
-async fn despite_trims<T, F: Future<Output = Result<T, ReadError>>>(
+pub(crate) async fn despite_trims<T, F: Future<Output = Result<T, ReadError>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T, ReadError> {
     for _ in 1..MAX_ATTEMPTS {

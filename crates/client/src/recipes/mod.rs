@@ -2,6 +2,7 @@
 
 mod batch;
 pub(crate) mod group;
+pub mod kafka_groups;
 pub(crate) mod snapshot;
 pub(crate) mod state_machine;
 pub mod topic_size;

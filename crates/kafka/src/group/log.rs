@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
-use sennit::{Bookmark, Client, Conditions, Entry, Origin, Reader, Session, Shard, Stamp, Start, Until};
+use sennit::kafka_groups::ShardReader;
+use sennit::{Bookmark, Client, Conditions, Entry, Origin, Session, Shard, Stamp};
 use sennit_wire::{GUARD_LEASE, Wire};
 use tracing::warn;
 
@@ -32,7 +33,7 @@ pub struct Log {
     shard: Shard,
     /// Of the record by which it became the coordinator. None for a visitor, which fences nobody.
     began: Option<Stamp>,
-    reader: tokio::sync::Mutex<Reader>,
+    reader: tokio::sync::Mutex<ShardReader>,
     marked_at: tokio::sync::Mutex<Option<Instant>>,
     progress: Mutex<Progress>,
     state: Mutex<State>,
@@ -64,7 +65,7 @@ impl Log {
 
     async fn load(session: Session, shard: Shard, began: Option<Stamp>) -> Result<Self> {
         let log = Self {
-            reader: session.read([shard], Start::Oldest, Until::End).await?.into(),
+            reader: ShardReader::open(&session, shard).await?.into(),
             session,
             shard,
             began,
@@ -85,24 +86,13 @@ impl Log {
     pub async fn catch_up(&self) -> Result<Bookmark> {
         let called_at = Instant::now();
         let mut reader = self.reader.lock().await;
-        while self.progress.lock().fresh_at <= Some(called_at) {
-            let (began_at, had_begun) = (Instant::now(), self.progress.lock().oldest.is_some());
-            reader.resume(Until::End);
-            while let Some(entries) = reader.next_batch().await.transpose()? {
-                entries.iter().for_each(|entry| self.apply(entry));
-            }
-            // Until its first entry a reader passes over trims, whose snapshots may lie beyond the end that it had found.
-            if had_begun || self.is_empty().await? {
-                self.progress.lock().fresh_at = Some(began_at);
-            }
+        if self.progress.lock().fresh_at <= Some(called_at) {
+            let began_at = Instant::now();
+            reader.catch_up(|entry| self.apply(entry)).await?;
+            self.progress.lock().fresh_at = Some(began_at);
         }
         ensure!(!self.progress.lock().is_fenced, "another broker has become the coordinator");
         Ok(reader.bookmark())
-    }
-
-    async fn is_empty(&self) -> Result<bool> {
-        let has_entries = self.progress.lock().oldest.is_some();
-        Ok(!has_entries && self.session.offsets([self.shard]).await?.kept == 0)
     }
 
     /// Whether it is known that no successor had begun so long ago.

@@ -6,7 +6,7 @@
 //! | Module | Its question |
 //! |---|---|
 //! | `membership`, `consumer` | Who is in a group, and when is it rebalanced? |
-//! | `stored`, `roster` | What is kept of a group, and of its members? |
+//! | The SDK's `stored` and `roster` | What is kept of a group, and of its members? |
 //! | `state` | When is a group idle, and when does it expire? |
 //! | `log` | How is that read and written, and how are coordinators fenced? |
 //! | `takeover` | How does a group come to this region? |
@@ -22,10 +22,8 @@ mod filter;
 mod log;
 mod membership;
 mod offsets;
-mod roster;
 mod standby;
 mod state;
-mod stored;
 mod takeover;
 
 use std::sync::Arc;
@@ -43,6 +41,7 @@ use kafka_protocol::messages::{
     JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse, ListGroupsRequest,
     ListGroupsResponse, RequestHeader, SyncGroupRequest, SyncGroupResponse,
 };
+use sennit::kafka_groups::{roster, stored};
 use sennit::{KeyHash, Shard, TopicId};
 pub use sennit_gateway::KAFKA_GROUPS_TOPIC as TOPIC;
 use sennit_wire::{GROUP_PREFIX, ShardRanges};

@@ -377,6 +377,7 @@ impl Series {
             let heard = client.shared().run(HearFromRegions::new(record.map(Stamp::epoch), until_ms)).await;
             heard.map_err(SnapshotError::RegionUnheard)?;
             left_for = client.rewind_to_groups(&mut before).await?;
+            left_for.extend(client.rewind_to_kafka_groups(&mut before).await?);
         }
         self.session.trim(shards, &before).await?;
         Ok(left_for)

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crate::Origin;
 use bytes::Bytes;
-use sennit::Origin;
 use sennit_wire::Wire;
 
 /// What a part is reckoned to take, besides its bytes.

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use crate::machine::Claim;
+use crate::{Bookmark, Origin};
 use bytes::Bytes;
-use sennit::machine::Claim;
-use sennit::{Bookmark, Origin};
 use sennit_wire::Wire;
 
 use super::roster::RosterPart;
