@@ -5,12 +5,12 @@ import time
 
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
+from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
 
 from clients import CONFLUENT, PATIENCE_S, java_tool
 from conftest import BINARY
 from members import ask_coordinator, committed, new_name, poll_until, send
-from wire import Connection, batch
+from wire import METADATA, Connection, batch, text
 
 # The first offset of a name's second topic.
 SECOND_BASE = 1 << 43
@@ -160,6 +160,48 @@ def test_what_is_not_supported_says_so(cluster, admin, topic):
     assert name not in admin.list_topics().topics
     with pytest.raises(KafkaException, match="does not support Kafka's transactions"):
         Producer({"bootstrap.servers": cluster.bootstrap(), "transactional.id": name}).init_transactions()
+
+
+def test_a_lax_topic_takes_one_more_partition(cluster, admin):
+    """BUG-3330."""
+    name = new_name()
+    outcome(admin.create_topics([NewTopic(name, 3)]))
+    outcome(admin.create_partitions([NewPartitions(name, 4)]))
+    producer, placed = Producer({"bootstrap.servers": cluster.bootstrap()}), set()
+    poll_until(lambda: len(producer.list_topics(name).topics[name].partitions) == 4)
+    for n in range(40):
+        producer.produce(name, b"v", b"key-%d" % n, on_delivery=lambda error, it: placed.add(-1 if error else it.partition()))
+    producer.flush(PATIENCE_S)
+    assert placed == {0, 1, 2, 3}
+
+
+def test_only_one_of_two_racing_creations_succeeds(cluster, admin):
+    """BUG-3329."""
+    rival = AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    for name in [new_name() for _ in range(10)]:
+        short = admin.create_topics([NewTopic(name, 1, config={"retention.ms": "2000"})])[name]
+        plain = rival.create_topics([NewTopic(name, 1)])[name]
+        assert [it.exception().args[0].code() for it in [short, plain] if it.exception()] == [KafkaError.TOPIC_ALREADY_EXISTS]
+
+
+def test_a_dead_node_shows_as_a_replica_that_is_out_of_sync(own_cluster):
+    """BUG-3326."""
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "1")
+    topic = cluster.create_topic()
+    admin = AdminClient({"bootstrap.servers": cluster.brokers()["east-1"]})
+    [configs] = admin.describe_configs([ConfigResource("topic", topic)]).values()
+    assert configs.result()["min.insync.replicas"].value == "2"
+    cluster.run("fault", "kill", "east-3")
+
+    def counts():
+        """Of the only partition's replicas, and of those in sync."""
+        answer = Connection(cluster.brokers()["east-1"]).call(METADATA, 1, (1).to_bytes(4) + text(topic))
+        answer.seek(answer.getvalue().index(topic.encode()) + len(topic))
+        replicas = answer.take("?ihiii")[-1]
+        return replicas, answer.take(f"{replicas + 1}i")[-1]
+
+    poll_until(lambda: counts()[1] == 2)
+    assert counts()[0] == 3
 
 
 def test_partitions_are_added(admin):

@@ -69,6 +69,8 @@ pub async fn describe(
         }
     }
     let mut brokers = Brokers::new(client.topology(), host.me());
+    let nodes = &host.cluster().regions[usize::from(host.origin().0)].nodes;
+    brokers.expect_replicas(nodes, caller.broker.options.replicas);
     if version <= NEWEST_WITH_ONE_LEADER {
         brokers.only_leader = Some(brokers.choose(header.client_id.as_deref().unwrap_or_default()).node_id);
     }
@@ -105,6 +107,9 @@ struct Brokers {
     /// In order of id. This one is always among them.
     up: Vec<MetadataResponseBroker>,
     only_leader: Option<BrokerId>,
+    /// Every node of the region, and how many should hold each shard.
+    nodes: Vec<BrokerId>,
+    wanted_replicas: usize,
 }
 
 impl Brokers {
@@ -112,7 +117,15 @@ impl Brokers {
         let others = topology.nodes().iter().filter(|node| node.id != me.id);
         let mut up: Vec<_> = others.chain([me]).filter_map(describe_broker).collect();
         up.sort_by_key(|broker| broker.node_id);
-        Self { topology, up, only_leader: None }
+        Self { topology, up, only_leader: None, nodes: Vec::new(), wanted_replicas: 0 }
+    }
+
+    /// A lane drops a replica that fails, but Kafka's tools look for one that is out of sync. So the nodes that are down,
+    /// and then any others, stand in for those that a shard lacks.
+    fn expect_replicas(&mut self, nodes: &[NodeInfo], replicas: usize) {
+        self.nodes = nodes.iter().map(|node| broker_id(node.id)).collect();
+        self.nodes.sort_by_key(|node| self.up.iter().any(|broker| broker.node_id == *node));
+        self.wanted_replicas = replicas;
     }
 
     /// By rendezvous hashing over those that hold lanes, so that all brokers agree.
@@ -143,11 +156,13 @@ impl Brokers {
             replicas.swap(0, place);
             replicas[0] = leader;
         }
+        let others = self.nodes.iter().filter(|node| !replicas.contains(node));
+        let missing = others.take(self.wanted_replicas.saturating_sub(replicas.len()));
         MetadataResponsePartition::default()
             .with_partition_index(shard.number() as i32)
             .with_leader_id(replicas[0])
-            .with_isr_nodes(replicas.clone())
-            .with_replica_nodes(replicas)
+            .with_replica_nodes(replicas.iter().chain(missing).copied().collect())
+            .with_isr_nodes(replicas)
     }
 }
 

@@ -602,7 +602,7 @@ impl TopicDefinition {
         if key_stride == self.shards { self } else { Self { key_stride, ..self } }
     }
 
-    /// The same topic with more shards. Each key then stays in its class.
+    /// The same topic with more shards. Each key then stays in its class, unless the topic is lax and takes any count.
     pub fn raised_to(&self, shards: u32) -> Result<Self, BadTopic> {
         if after_own_prefix(&self.name).is_some() || self.name == KAFKA_GROUPS_TOPIC {
             return Err(BadTopic::FixedCount);
@@ -610,7 +610,8 @@ impl TopicDefinition {
         let mut raised = Self { shards, ..self.clone() }.with_keys_placed_by(self.shards);
         raised.options.raised_to = shards;
         raised.validate()?;
-        if shards.is_multiple_of(self.shards) { Ok(raised) } else { Err(BadTopic::NotAMultiple(self.shards)) }
+        let is_allowed = shards.is_multiple_of(self.shards) || self.options.is_lax && shards > self.shards;
+        if is_allowed { Ok(raised) } else { Err(BadTopic::NotAMultiple(self.shards)) }
     }
 
     /// Oldest first.

@@ -62,6 +62,7 @@ async fn describe_one(
             configs.extend(
                 settings::defaults().map(|(name, value)| (name.into(), (value.into(), DEFAULT_SOURCE))),
             );
+            configs.insert("min.insync.replicas".into(), (options.min_replicas.to_string(), DEFAULT_SOURCE));
             configs.extend(own.into_iter().map(|(name, value)| (name, (value, TOPIC_SOURCE))));
         }
         BROKER_RESOURCE => configs.extend([

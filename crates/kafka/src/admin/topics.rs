@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
     DeleteRecordsRequest, DeleteRecordsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use sennit::{BadTopic, Client, Configs, NewTopic, Refusal, TopicError, TrimError};
+use sennit::{BadTopic, Client, Configs, NewTopic, Refusal, Topic, TopicError, TrimError};
 use sennit_gateway::KAFKA_GROUPS_TOPIC;
 use sennit_wire::{MAX_TOPIC_SHARDS, validate_configs};
 
@@ -59,9 +59,14 @@ async fn create_one(
         Err(error) => return Err(error.into()),
     }
     caller.presence.check()?;
-    match client.create_topic_from(topic).await {
-        Ok(topic) => Ok(topic.shard_count()),
-        Err(TopicError::Exists { .. } | TopicError::OtherRetention { .. }) => Err(exists),
+    // Creating succeeds too if another caller has just made a topic of this name, with settings of its own.
+    let is_as_asked = |found: &Topic| {
+        (found.shard_count(), found.retain(), found.has_strict_keys(), found.configs())
+            == (topic.shards, topic.retain, topic.strict_keys, &topic.configs)
+    };
+    match client.create_topic_from(topic.clone()).await {
+        Ok(found) if is_as_asked(&found) => Ok(found.shard_count()),
+        Ok(_) | Err(TopicError::Exists { .. } | TopicError::OtherRetention { .. }) => Err(exists),
         Err(error @ TopicError::BeingDeleted(_)) => {
             Err(Failure::new(ResponseError::TopicAlreadyExists, error))
         }
