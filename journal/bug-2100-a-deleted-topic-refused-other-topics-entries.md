@@ -6,4 +6,4 @@
 
 **Fix.** A client that has heard of the deletion refuses such an entry before it joins a batch. Until then, a mixed batch gets a refusal of its own, which is retryable.
 
-**Test.** `an_entry_that_shares_a_batch_with_a_deleted_topics_can_be_appended_again`, with mutant 2100.
+**Test.** `an_entry_that_shares_a_batch_with_a_deleted_topics_is_appended`, with mutant 2100.

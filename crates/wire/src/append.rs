@@ -96,6 +96,9 @@ pub struct Placing {
     pub fence: Option<Epoch>,
     /// Its client would refuse it, and has sent it only in case it is a repeat. If it is none, it counts as outdated.
     pub is_only_for_repeat: bool,
+    /// Its client may have to send an earlier batch again. So that this one cannot pass that, it is refused as
+    /// [`Refusal::BatchedWithDeleted`], unless it is a repeat.
+    pub follows_refused: bool,
     /// For an atomic append: each shard that a key chose in a raised topic, and the one that the key had at first. A repeat
     /// is known by those, and the limit on shards counts those, so a raise changes neither.
     pub first_shards: Vec<(Shard, Shard)>,

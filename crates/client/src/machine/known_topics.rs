@@ -137,6 +137,11 @@ impl KnownTopics {
         known.fence == self.news.fence && !known.topic.is_being_raised()
     }
 
+    /// Whether the topic's keys are known not to have moved since the fence that the client's appends name.
+    pub(super) fn has_kept_its_count(&mut self, id: TopicId) -> bool {
+        self.begin_placing(id) && self.get(&id).and_then(Topic::last_raise).map(|it| it.epoch) <= self.placing
+    }
+
     /// Returns whether a run with these keys need wait no longer. Otherwise it has the client ask for a loose period.
     pub(super) fn prepare_for(&mut self, keys: KeySpread) -> bool {
         let missing = self.missing_period(keys).filter(|_| !self.refused_periods.contains_key(&keys.shard));

@@ -171,23 +171,58 @@ fn a_region_that_joins_later_has_only_the_last_topic_of_a_name() {
 
 /// BUG-2100.
 #[test]
-fn an_entry_that_shares_a_batch_with_a_deleted_topics_can_be_appended_again() {
+fn an_entry_that_shares_a_batch_with_a_deleted_topics_is_appended() {
     let mut world = World::healthy(Shape::plain(1));
     let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
     let old = run(&mut world, &application, async |client| fill(client, 3, "a").await);
     world.drop_messages(|it| matches!(it.response(), Some(Response::TopicNews { .. })));
     run(&mut world, &operator, async |client| client.delete_topic("orders").await.unwrap());
     world.crash(world.replicas(EAST, Lane(0))[0]);
-    for (process, has_heard) in [(application, false), (operator, true)] {
+    for process in [application, operator] {
         let old = old.clone();
         run(&mut world, &process, async move |client| {
             assert_is_refused(&client, &old).await;
             let session = client.session();
             old.shards().for_each(|shard| drop(session.try_submit(shard, "late").unwrap()));
-            let outcome = session.append(0, "innocent").await;
-            assert_eq!(outcome.err().map(|error| error.is_retryable()), (!has_heard).then_some(true));
+            session.append(0, "innocent").await.unwrap();
         });
     }
+}
+
+/// BUG-3200. The client never hears of the deletion, and some of its batches and receipts are lost.
+#[test]
+fn entries_that_share_batches_with_a_deleted_topics_keep_their_order() {
+    let mut shape = Shape::plain(1);
+    (shape.client.batch_bytes, shape.client.batches_in_flight) = (100, 8);
+    let mut world = World::healthy(shape);
+    let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
+    let old = run(&mut world, &application, async |client| fill(client, 3, "a").await);
+    let random = std::cell::RefCell::new(fastrand::Rng::with_seed(1));
+    world.drop_messages(move |it| {
+        let is_append = matches!(it.request(), Some(Request::Append(_)))
+            || matches!(it.response(), Some(Response::Receipt { .. }));
+        matches!(it.response(), Some(Response::TopicNews { .. }))
+            || is_append && random.borrow_mut().u8(..16) == 0
+    });
+    run(&mut world, &operator, async |client| client.delete_topic("orders").await.unwrap());
+    run(&mut world, &application, async move |client| {
+        let (session, mut late, mut innocent, mut stamps) =
+            (client.session(), Vec::new(), Vec::new(), Vec::new());
+        for number in 0..200 {
+            innocent.push(session.submit(0, "innocent").await);
+            for shard in old.shards().filter(|_| number % 50 == 0) {
+                late.push(session.submit(shard, "late").await);
+            }
+        }
+        for pending in innocent {
+            stamps.push(pending.await.unwrap());
+        }
+        assert!(stamps.is_sorted());
+        assert_eq!(session.end_offset([0]).await, Ok(200));
+        for pending in late {
+            assert_eq!(pending.await, Err(Refusal::TopicDeleted.into()));
+        }
+    });
 }
 
 /// Three regions create, fill, read and delete one name at random, with counts of their own. Each entry says which topic it was for.

@@ -801,3 +801,26 @@ fn an_idempotency_key_is_not_shared_by_keys_that_a_raise_has_parted() {
         assert_eq!(credit("alice").await, Ok(stamp));
     });
 }
+
+/// BUG-3307.
+#[test]
+fn a_fence_does_not_hold_a_clients_appends_behind_one_to_a_silent_lane() {
+    let mut shop = Shop::open(0);
+    shop.world.drop_messages(|it| matches!(it.request(), Some(Request::Append(it)) if it.lane == Lane(0)));
+    let has_passed = Rc::new(Cell::new(false));
+    let passed = has_passed.clone();
+    let (_, stamps) = shop.start(EAST, async move |client, topic| {
+        let (session, other) = (client.session(), client.create_topic("other", 1).await.unwrap());
+        drop(session.submit(&topic, entry(0)).await);
+        let stuck = session.submit(0, "first").await;
+        client.resize_topic(other.name(), 2).await.unwrap();
+        session.append(1, "elsewhere").await.unwrap();
+        passed.set(true);
+        [session.append(0, "second").await.unwrap(), stuck.await.unwrap()]
+    });
+    shop.world.run_for(Duration::from_secs(2));
+    assert!(has_passed.get());
+    shop.world.clear_filter();
+    let [second, first] = shop.wait(&stamps);
+    assert!(first < second);
+}

@@ -98,6 +98,8 @@ pub struct InFlight {
     resends: u32,
     /// The head may have dropped one of those that were sent, so no answer puts the resend off.
     is_turned_away: bool,
+    /// As in [`Placing`], for all that it sends until it has been emptied and replayed.
+    pub follows_refused: bool,
 }
 
 impl InFlight {
@@ -118,6 +120,7 @@ impl InFlight {
             latency: Duration::ZERO,
             resends: 0,
             is_turned_away: false,
+            follows_refused: false,
         }
     }
 
@@ -131,6 +134,11 @@ impl InFlight {
 
     pub fn is_empty(&self) -> bool {
         self.sent.is_empty() && self.waiting.is_empty()
+    }
+
+    /// Sent or not, oldest first.
+    pub fn unfinished(&self) -> impl Iterator<Item = &Batch> + Clone {
+        self.sent.iter().flatten().map(|sent| &sent.batch).chain(&self.waiting)
     }
 
     /// Whether a batch added now would go at once, given a head to send it to.
@@ -221,7 +229,7 @@ impl InFlight {
             numbering: batch.numbering.clone(),
             body: batch.body.clone(),
             seen,
-            placing: batch.placing.clone(),
+            placing: Placing { follows_refused: self.follows_refused, ..batch.placing.clone() },
             is_synchronous: batch.is_synchronous,
         };
         view.outbox.push_back((head, Request::Append(append)));

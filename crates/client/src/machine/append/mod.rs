@@ -203,10 +203,27 @@ impl Appends {
         let Some(batch) = lane_writer.window(id.sequence).complete(now, id.serial, goes_on, view) else {
             return;
         };
-        if let Receipt::Refused(Refusal::Resized(fence)) = receipt {
-            view.topics.hear_of_fence(fence);
+        let is_to_be_replayed = match receipt {
+            Receipt::Refused(Refusal::Resized(fence)) => {
+                view.topics.hear_of_fence(fence);
+                true
+            }
+            Receipt::Refused(Refusal::BatchedWithDeleted) if id.writer.incarnation == 0 => {
+                lane_writer.batches.follows_refused = true;
+                true
+            }
+            _ => false,
+        };
+        if is_to_be_replayed {
+            let may_have_deleted = lane_writer.batches.follows_refused;
             let Redo::Never(refusal) = batch.redo else {
-                self.replay.refused.push(RefusedBatch { writer: id.writer, lane, serial: id.serial, batch });
+                self.replay.refused.push(RefusedBatch {
+                    writer: id.writer,
+                    lane,
+                    serial: id.serial,
+                    batch,
+                    may_have_deleted,
+                });
                 return self.mark_dirty(id.writer, lane);
             };
             outcome = Err(refusal.into());

@@ -7,8 +7,10 @@
 //!
 //! Every append names the fence as of which the client places keys, and a lane with a later one refuses it. So what a lane
 //! refuses is a suffix of what it was sent, whatever the topics, and nothing overtakes it. See journal/410.
+//!
+//! A lane also refuses a batch that has a deleted topic among others, and those behind it. They are replayed in the same way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +24,9 @@ use crate::{AppendError, Refused};
 
 /// How often appends that are held try again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A replay waits this long for a silent lane, unless that has appends whose keys have moved.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Replay {
@@ -38,6 +43,8 @@ pub struct RefusedBatch {
     pub lane: Lane,
     pub serial: u64,
     pub batch: Batch,
+    /// One of its topics may be deleted, so each must go in a batch of its own.
+    pub may_have_deleted: bool,
 }
 
 /// A batch whose entries now have outcomes of their own.
@@ -48,8 +55,9 @@ struct ReplayedBatch {
 }
 
 struct RefusedEntry<'a> {
-    /// The index of its batch.
+    /// The index of its batch, and its place there.
     batch: usize,
+    place: u32,
     sender: Sender<'a>,
     to: Destinations,
     data: &'a [u8],
@@ -64,7 +72,7 @@ impl RefusedBatch {
     fn entries(&self, index: usize) -> Vec<RefusedEntry<'_>> {
         let entry = |place, number, to, data| {
             let sender = Sender { session: self.session_of(place), writer: self.writer, number };
-            RefusedEntry { batch: index, sender, to, data }
+            RefusedEntry { batch: index, place, sender, to, data }
         };
         match (&self.batch.body, &self.batch.redo) {
             (Body::Atomic { data, .. }, Redo::Atomic(atomic)) => {
@@ -127,8 +135,7 @@ impl ClientCore {
         let is_behind = known.placing.is_some_and(|fence| fence < known.news.fence);
         if is_behind || !self.appends.replay.refused.is_empty() {
             self.expire_refused(now);
-            let is_drained =
-                self.appends.writers.values().flat_map(|it| &it.lane_writers).all(LaneWriter::is_empty);
+            let is_drained = self.is_drained(now);
             let (known, redos) =
                 (&mut self.view.topics, self.appends.replay.refused.iter().map(|it| &it.batch.redo));
             let is_ready = is_drained
@@ -136,6 +143,7 @@ impl ClientCore {
                 && redos.filter_map(Redo::keys).all(|keys| known.prepare_for(keys));
             if is_ready {
                 self.view.topics.placing = Some(self.view.topics.news.fence);
+                self.own_lane_writers().for_each(|it| it.batches.follows_refused = !it.batches.is_empty());
                 self.replay(now);
                 self.appends.replay.retry_at = Some(now);
             } else {
@@ -149,6 +157,35 @@ impl ClientCore {
             replay.retry_at = (!replay.refused.is_empty()).then(|| now + RETRY_INTERVAL);
             self.appends.budget.wake_all(&mut self.view.wakers);
         }
+    }
+
+    /// Whether every append is answered, but for those that a stopped lane may hold up without harm to others (BUG-3307).
+    fn is_drained(&mut self, now: Time) -> bool {
+        self.close_own_batches();
+        let (appends, view) = (&self.appends, &mut self.view);
+        let is_stuck = |batch: &Batch| batch.deadline + DRAIN_PATIENCE <= now + view.tuning.timeout;
+        let mut may_stay = |(lane, LaneWriter { batches, atomics, .. }): (u16, &LaneWriter)| {
+            let is_refused_here =
+                |it: &RefusedBatch| it.lane.0 == lane && it.batch.body.sequence() == Sequence::Batches;
+            let mut topics = batches.unfinished().chain(atomics.unfinished()).flat_map(|it| it.redo.topics());
+            (batches.is_empty() || !appends.replay.refused.iter().any(is_refused_here))
+                && atomics.waiting.is_empty()
+                && [batches, atomics].iter().all(|it| it.unfinished().next().is_none_or(is_stuck))
+                && topics.all(|topic| view.topics.has_kept_its_count(topic))
+        };
+        appends.writers.iter().all(|(id, writer)| match *id == appends.own {
+            true => (0..).zip(&writer.lane_writers).all(&mut may_stay),
+            false => writer.lane_writers.iter().all(LaneWriter::is_empty),
+        })
+    }
+
+    fn own_lane_writers(&mut self) -> impl Iterator<Item = &mut LaneWriter> {
+        self.appends.writers.get_mut(&self.appends.own).into_iter().flat_map(|own| &mut own.lane_writers)
+    }
+
+    fn close_own_batches(&mut self) {
+        let own = self.appends.writers.get_mut(&self.appends.own).expect("the client's own writer is open");
+        own.lane_writers.iter_mut().for_each(|it| it.close_batch(&self.view.tuning));
     }
 
     fn expire_refused(&mut self, now: Time) {
@@ -196,9 +233,18 @@ impl ClientCore {
     fn replay_entries(&mut self, now: Time, batches: &[RefusedBatch]) {
         let mut entries =
             Vec::from_iter(batches.iter().enumerate().flat_map(|(index, it)| it.entries(index)));
-        entries.sort_by_key(|entry| entry.sender.number);
-        let mut pendings = Vec::from_iter(batches.iter().map(|_| VecDeque::new()));
-        for RefusedEntry { batch, sender, to, data } in entries {
+        let apart = |entry: &RefusedEntry| {
+            entry.to[0].shard.topic().filter(|_| batches[entry.batch].may_have_deleted)
+        };
+        entries.sort_by_key(|entry| (entry.sender.number, apart(entry)));
+        let mut last_apart = None;
+        let mut pendings = Vec::from_iter(batches.iter().map(|_| BTreeMap::new()));
+        for entry in entries {
+            if apart(&entry) != last_apart {
+                last_apart = apart(&entry);
+                self.close_own_batches();
+            }
+            let RefusedEntry { batch, place, sender, to, data } = entry;
             let Batch { body, redo, .. } = &batches[batch].batch;
             let queued = match redo {
                 _ if sender.writer != self.appends.own => self.queue_numbered_again(now, sender, &to, data),
@@ -207,10 +253,14 @@ impl ClientCore {
                 }
                 _ => self.queue_entry(now, sender, &to, data),
             };
-            pendings[batch].push_back(queued.expect("the budget is lifted, and its topics are known"));
+            pendings[batch].insert(place, queued.expect("the budget is lifted, and its topics are known"));
+        }
+        if last_apart.is_some() {
+            self.close_own_batches();
         }
         for (RefusedBatch { lane, batch, .. }, rest) in batches.iter().zip(pendings) {
             self.appends.budget.release(*lane, batch, &mut self.view.wakers);
+            let rest = rest.into_values().collect();
             let replayed = ReplayedBatch { completion: batch.completion.clone(), outcomes: Vec::new(), rest };
             self.appends.replay.replayed.push(replayed);
         }

@@ -207,7 +207,9 @@ impl Head {
     ) -> Result<(), Refusal> {
         match self.check_producer(ctx, pending) {
             repeat @ Err(Refusal::Repeated(_)) => repeat,
-            checked => pending.check_placing(&self.builder).and(checked),
+            checked => {
+                pending.check_turn(&self.builder).and(pending.check_placing(&self.builder)).and(checked)
+            }
         }
     }
 

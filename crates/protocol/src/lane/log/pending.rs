@@ -53,6 +53,17 @@ impl PendingAppend {
         if is_outdated { Err(Refusal::Resized(builder.fence())) } else { Ok(()) }
     }
 
+    /// Refuses a batch that would pass one which its client will send again. A named writer is interrupted instead.
+    pub fn check_turn(&self, builder: &RecordBuilder) -> Result<(), Refusal> {
+        let (state, refusal) = (&builder.state, Refusal::BatchedWithDeleted);
+        let follows_refused = self.append.placing.follows_refused
+            || state.deleted_shards > 0
+                && self.append.id.writer.incarnation == 0
+                && state.dedup.unconfirmed_receipt_before(self.principal, &self.append)
+                    == Some(Receipt::Refused(refusal));
+        if follows_refused { Err(refusal) } else { Ok(()) }
+    }
+
     /// Whether a new append may be written, as far as its placing, its writer's fence and the room for its key go.
     /// Each can change while an atomic append is under way.
     pub fn check_rights(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Result<(), Refusal> {

@@ -184,6 +184,15 @@ impl DedupTable {
         }
     }
 
+    /// The receipt of the writer's previous batch, if the client had yet to get that when it sent this one.
+    pub fn unconfirmed_receipt_before(&self, principal: Principal, append: &Append) -> Option<Receipt> {
+        let AppendId { writer, sequence, serial } = append.id;
+        if sequence != Sequence::Batches || serial <= append.confirmed {
+            return None;
+        }
+        self.writers.get(&(principal, writer))?.batches.of(serial - 1)
+    }
+
     /// Whether the writer may have had batches here, of which none is remembered.
     pub fn may_have_forgotten_batches(&self, author: WriterKey) -> bool {
         match self.writers.get(&author) {
