@@ -12,6 +12,6 @@
 
 **Cause.** Names were looked up before the context was followed.
 
-**Fix.** Appends, batches, reads and followers now follow the context first, as does `sennit append`. A request that brings only a bookmark does not wait yet.
+**Fix.** Appends, batches, reads, followers, commits and trims now follow the context first, as does `sennit append`. A request that brings only a bookmark does not wait yet.
 
 **Test.** Its script in `testing/reproductions`.

@@ -10,6 +10,8 @@
 
 **Other ways.** A sum of revisions cannot serve as the condition, since merging another region's change need not raise it.
 
+**What the fix broke.** An independent test of it emptied a topic: the stored `retention.ms` outlived a later native `forever`, and came back when compaction ended. Concurrent values of it were also merged as text. A native change now rewrites that config, and after concurrent choices the broker shows and stores the longest.
+
 **Cost.** Format 7 keeps a revision for each config that was changed. Once those names take 4 KiB, the next change counts as one of every config.
 
-**Test.** The last two in `testing/kafka/test_late_requests.py`, and `concurrent_changes_of_different_configs_all_survive`.
+**Test.** Three in `testing/kafka/test_late_requests.py`, and `concurrent_changes_of_different_configs_all_survive`.

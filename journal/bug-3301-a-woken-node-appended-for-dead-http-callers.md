@@ -6,7 +6,7 @@
 
 **Cause.** As BUG-3053. The handler submitted in the poll that read the body, before the connection saw the hang-up behind it.
 
-**Fix.** HTTP shares Kafka's watch for stalls, and answers 503 to any request but a read that may have waited through one. After a body, the connection looks for a hang-up before the handler goes on.
+**Fix.** HTTP shares Kafka's watch for stalls, and answers 503 to any request but a read that may have waited through one. After a body, the connection looks for a hang-up before the handler goes on, and the handler looks for a stall again. An append that was submitted before the fault is what remains of BUG-3053.
 
 **Cost.** After a stall of 3 s, such requests get 503 for a second. Each append yields once more.
 

@@ -3,7 +3,7 @@
 import struct
 import time
 
-from wire import LIST_OFFSETS, PATIENCE_S, Connection, one_topic, text
+from wire import FETCH, LIST_OFFSETS, PATIENCE_S, Connection, one_topic, text
 
 DESCRIBE_CONFIGS, ALTER_CONFIGS = 32, 44
 SET, SUBTRACT = 0, 3
@@ -19,6 +19,13 @@ def test_an_overlong_name_is_not_copied_for_each_partition(cluster):
     broker = Connection(cluster.brokers()["east-1"])
     partitions = [struct.pack(">iq", 1, -1)] * 1000
     broker.send(LIST_OFFSETS, 1, struct.pack(">i", -1) + one_topic("_merged." + "x" * 30_000, partitions))
+    assert broker.is_closed_unanswered()
+
+
+def test_the_parts_of_a_request_that_no_handler_reads_count_too(cluster):
+    """BUG-3131. They are a fetch's forgotten topics."""
+    broker, forgotten = Connection(cluster.brokers()["east-1"]), 140_000
+    broker.send(FETCH, 7, struct.pack(">iiiibiiii", -1, 0, 1, 1024, 0, 0, -1, 0, forgotten) + (text("a") + bytes(4)) * forgotten)
     assert broker.is_closed_unanswered()
 
 

@@ -1,11 +1,12 @@
 """Requests that their callers have given up, and changes of settings that race."""
 
 import json
+import socket
 import struct
 import time
 from contextlib import suppress
 
-from wire import LATEST, Connection, batch, one_topic, text
+from wire import LATEST, METADATA, PRODUCE, Connection, batch, one_topic, text
 
 DELETE_TOPICS, DELETE_RECORDS, ALTER_CONFIGS = 20, 21, 44
 SET = 0
@@ -70,3 +71,24 @@ def test_a_topics_own_retention_outlasts_a_spell_of_compaction(cluster, topic):
         begin_alter(broker, topic, "cleanup.policy", policy)
         finish_alter(broker)
         assert retention(cluster, topic) == expected
+
+
+def test_a_retention_that_was_replaced_during_a_spell_of_compaction_does_not_come_back(cluster, topic):
+    """BUG-3054."""
+    broker = Connection(cluster.brokers()["east-1"])
+    for retain, policy in [("5s", "compact"), ("forever", "delete")]:
+        cluster.run("topic", "set-retention", topic, retain)
+        begin_alter(broker, topic, "cleanup.policy", policy)
+        finish_alter(broker)
+    assert retention(cluster, topic) == "forever"
+
+
+def test_records_that_want_no_answer_are_appended_after_their_producer_has_left(cluster, topic):
+    """A request for metadata is among them."""
+    broker, records = Connection(cluster.brokers()["east-1"]), batch([b"x"])
+    produce = PRODUCE, 3, struct.pack(">hhi", -1, 0, 0) + one_topic(topic, [struct.pack(">ii", 0, len(records)) + records])
+    for request in [produce] * 5 + [(METADATA, 1, struct.pack(">i", 0))] + [produce] * 5:
+        broker.send(*request)
+    broker.socket.shutdown(socket.SHUT_WR)
+    broker.input.read()
+    assert len(cluster.read(topic)) == 10

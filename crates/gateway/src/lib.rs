@@ -25,4 +25,4 @@ pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host, KAFKA_GROUPS_TOPIC};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
 pub use sennit_transport::Socket;
-pub use stalls::{CALLERS_PATIENCE, Stalls};
+pub use stalls::{BACKLOG_TIME, CALLERS_PATIENCE, Stalls};

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 pub const CALLERS_PATIENCE: Duration = Duration::from_secs(3);
 const TICK: Duration = Duration::from_millis(250);
 /// A request that is read this soon after a stall may have been sent during it.
-const BACKLOG_TIME: Duration = Duration::from_secs(1);
+pub const BACKLOG_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Stalls(Mutex<State>);

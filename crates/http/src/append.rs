@@ -88,7 +88,7 @@ pub async fn read_body(
     let limit_bytes = caller.state.host.cluster().max_entry_bytes.into();
     let most = if may_be_repeat { sennit_wire::LARGEST_ENTRY_BYTES.into() } else { limit_bytes };
     let permit = reserve(caller, body.size_hint().upper().unwrap_or(most).min(most)).await?;
-    let data = read_up_to(body, most as usize).await?;
+    let data = read_up_to(caller, body, most as usize).await?;
     Ok((data.ok_or(Refusal::TooLarge { limit_bytes })?, permit))
 }
 
@@ -101,12 +101,16 @@ pub async fn reserve(caller: &HttpCaller, bytes: u64) -> Result<Option<Permit>, 
 }
 
 /// None if the body is longer.
-pub async fn read_up_to(body: Body, limit_bytes: usize) -> Result<Option<Bytes>, Problem> {
+pub async fn read_up_to(
+    caller: &HttpCaller,
+    body: Body,
+    limit_bytes: usize,
+) -> Result<Option<Bytes>, Problem> {
     match timeout(HTTP_CALLER_TIMEOUT, to_bytes(body, limit_bytes)).await {
         Ok(Ok(data)) => {
             // If the caller has hung up behind its body, the connection notices that now, and drops the request.
             tokio::task::yield_now().await;
-            Ok(Some(data))
+            caller.check_fresh().map(|()| Some(data))
         }
         Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => Ok(None),
         Ok(Err(error)) => Err(Problem::short_body(error)),

@@ -62,7 +62,8 @@ pub async fn append(
         // The parsed entries are held first with the body, and then with their encoding.
         let overhead = (bytes / MIN_ENTRY_BYTES).min(MAX_ENTRIES as u64) * ENTRY_OVERHEAD_BYTES;
         let _permit = reserve(&caller, 2 * bytes + overhead).await?;
-        let entries = parse(&read_up_to(body, MAX_BODY_BYTES as usize).await?.ok_or_else(too_large)?)?;
+        let entries =
+            parse(&read_up_to(&caller, body, MAX_BODY_BYTES as usize).await?.ok_or_else(too_large)?)?;
         let appended = session.append_batch(key.as_ref(), shards, &entries).await;
         let stamps = appended.map_err(|error| Problem::of_batch(error, key.is_some()))?;
         let stamps = stamps.into_iter().map(StampText).collect();

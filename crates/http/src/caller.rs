@@ -1,6 +1,7 @@
 //! Who is asking, and the SDK client that acts for them.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
@@ -52,6 +53,7 @@ pub struct HttpCaller {
     permits: Arc<Mutex<Vec<Permit>>>,
     /// That of the request's connection.
     pace: Arc<Pace>,
+    received_at: Instant,
 }
 
 impl HttpCaller {
@@ -67,7 +69,22 @@ impl HttpCaller {
         let token = bearer.map(|(_, token)| token.trim());
         let credentials = state.host.authenticate(token).ok_or_else(Problem::unauthenticated)?;
         let holder = Holder { principal: credentials.authorization.principal(), abort: abort.clone() };
-        Ok(Self { state: state.clone(), credentials, holder, permits: Arc::default(), pace: pace.clone() })
+        Ok(Self {
+            state: state.clone(),
+            credentials,
+            holder,
+            permits: Arc::default(),
+            pace: pace.clone(),
+            received_at: Instant::now(),
+        })
+    }
+
+    /// Fails if the request may have waited through a stall of this node, and so may have been given up.
+    pub fn check_fresh(&self) -> Result<(), Problem> {
+        match self.state.stalls.may_have_held(self.received_at) {
+            true => Err(Problem::unavailable("this node has just stalled, so the request may be an old one")),
+            false => Ok(()),
+        }
     }
 
     pub fn authorization(&self) -> &Authorization {

@@ -314,6 +314,8 @@ pub async fn commit(
     let in_use = find(&caller, name);
     let [entry_headers] = repeated.sort(["header"], "batch, shards, topic, key, context")?;
     let metadata = parse_metadata(key, &entry_headers, &headers)?;
+    // Any wait for the context is over before the member is locked.
+    let seen = caller.session(context.as_deref()).await?.context();
     let shards = match (shards, topic) {
         (None, None) => None,
         (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization().grants.append).await?),
@@ -328,8 +330,6 @@ pub async fn commit(
         metadata: metadata.clone(),
         sha256: digest(&SHA256, &data).as_ref().into(),
     });
-    // Any wait for the context is over before the member is locked.
-    let seen = caller.session(context.as_deref()).await?.context();
     let in_use = in_use?;
     let mut hosted = in_use.0.hosted.lock().await;
     if batch != hosted.batch {

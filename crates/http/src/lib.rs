@@ -26,7 +26,6 @@ use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
-use std::time::Instant;
 
 use axum::Router;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
@@ -194,10 +193,8 @@ async fn serve_connection(
                 filter.check(request.uri().path(), request.headers())?;
             }
             // The refusal closes the connection, and with it any as old that are behind this one.
-            if !request.method().is_safe() && state.stalls.may_have_held(Instant::now()) {
-                return Err(Problem::unavailable(
-                    "this node has just stalled, so the request may be an old one",
-                ));
+            if !request.method().is_safe() {
+                caller.check_fresh()?;
             }
             if permit.borrow().is_none() {
                 permit.replace(state.connections.try_acquire_connection(&caller.holder));

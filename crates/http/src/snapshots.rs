@@ -80,8 +80,8 @@ pub async fn trim(
     parameters: SnapshotQuery<Trim>,
 ) -> Result<Json<Value>, Problem> {
     let Query(Trim { shards, topic, context }) = parameters?;
-    let shards = caller.shards(shards, topic, &caller.authorization().grants.trimmable()).await?;
     let (name, session, _permit) = open(&caller, name, context).await?;
+    let shards = caller.shards(shards, topic, &caller.authorization().grants.trimmable()).await?;
     Ok(answer(&session, &found(&name, session.trim_behind_snapshot(&name, shards).await?)?))
 }
 

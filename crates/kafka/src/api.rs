@@ -87,7 +87,7 @@ pub async fn begin(
         }
         Arrival::Other(request) => request,
     };
-    if caller.presence.check().is_err() {
+    if changes_a_group(request.key) && caller.presence.check().is_err() {
         return Ok(ready(Ok(Frame::default())).boxed_local());
     }
     let host = &*caller.broker.host;
@@ -125,6 +125,13 @@ pub async fn begin(
         key => bail!("a {key:?} request is out of place"),
     };
     Ok(ready(frame.and_then(|frame| request.charge_for(frame))).boxed_local())
+}
+
+/// These name their targets outright, so they are checked as they begin. The handlers of other changes check once they have
+/// bound theirs.
+fn changes_a_group(key: ApiKey) -> bool {
+    use ApiKey::*;
+    matches!(key, OffsetCommit | JoinGroup | Heartbeat | LeaveGroup | SyncGroup | DeleteGroups)
 }
 
 /// A decoded request can be a hundred times the size of its frame, so only one that carries records may be large.

@@ -23,23 +23,23 @@ const MAX_DECODED_BYTES: usize = 32 << 20;
 /// A request's frame is charged as it arrives, and that covers so many times its size, and a little more.
 const FREE_EXPANSION: usize = 2;
 const FREE_BYTES: usize = 4 << 10;
-/// How many numbers and strings a request may have. A batch of records is one string.
-const MAX_FIELDS: usize = 1 << 20;
+/// About what a number takes once it is decoded, with its share of the struct around it.
+const NUMBER_BYTES: usize = 16;
 
-/// A request that seems to end after [`MAX_FIELDS`], so that a large one cannot decode to gigabytes.
+/// Counts what a request decodes to, even the parts that no handler looks at. It seems to end at [`MAX_DECODED_BYTES`].
 pub struct Metered {
     pub rest: Bytes,
-    fields: usize,
+    pub decoded_bytes: usize,
 }
 
 impl Metered {
     pub fn new(request: Bytes) -> Self {
-        Self { rest: request, fields: 0 }
+        Self { rest: request, decoded_bytes: 0 }
     }
 
-    fn count_field(&mut self) {
-        self.fields += 1;
-        if self.fields > MAX_FIELDS {
+    fn count(&mut self, bytes: usize) {
+        self.decoded_bytes += bytes;
+        if self.decoded_bytes > MAX_DECODED_BYTES {
             self.rest.clear();
         }
     }
@@ -56,7 +56,7 @@ impl Buf for Metered {
 
     fn advance(&mut self, bytes: usize) {
         self.rest.advance(bytes);
-        self.count_field();
+        self.count(NUMBER_BYTES);
     }
 }
 
@@ -67,7 +67,7 @@ impl ByteBuf for Metered {
 
     fn get_bytes(&mut self, bytes: usize) -> Bytes {
         let field = self.rest.split_to(bytes);
-        self.count_field();
+        self.count(ITEM_BYTES);
         field
     }
 }

@@ -82,6 +82,8 @@ struct Move {
 struct Received {
     arrival: Arrival,
     at: Instant,
+    /// For how long the connection had had nothing to read.
+    after_silence: Duration,
     permit: Permit,
 }
 
@@ -201,7 +203,7 @@ async fn receive(
     let mut counted_in = None;
     loop {
         let place = arrived.reserve().await?;
-        let may_move = first.is_none();
+        let (may_move, listening_since) = (first.is_none(), Instant::now());
         let prefix = match first.take() {
             Some(prefix) => prefix,
             None => timeout(IDLE_TIMEOUT, Prefix::read(&mut input)).await.context("it was idle")??,
@@ -222,6 +224,7 @@ async fn receive(
         place.send(Received {
             arrival: api::arrive(caller, request, in_flight.is_at_limit()).await?,
             at,
+            after_silence: at - listening_since,
             permit,
         });
     }
@@ -243,12 +246,12 @@ async fn begin_requests(
             return Ok(());
         }
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
-            Ok(Some(Received { arrival, at, permit })) => {
+            Ok(Some(Received { arrival, at, after_silence, permit })) => {
                 if matches!(arrival, Arrival::Other(_)) {
                     drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?);
                 }
                 ensure!(caller.is_in_force(), "its token was revoked");
-                caller.presence.begin_request(at);
+                caller.presence.begin_request(at, after_silence);
                 place.send((api::begin(caller, &mut fetcher, &mut streak, arrival).await?, permit))
             }
             Ok(None) => return Ok(()),

@@ -95,9 +95,10 @@ impl Request {
     }
 
     pub fn decode<Body: Decodable + Bounded>(&self) -> Result<Body> {
-        let mut body = Body::decode(&mut Metered::new(self.body.clone()), self.version())
-            .with_context(|| format!("a {:?} request is malformed", self.key))?;
-        *self.decoded.lock() = self.charge(body.bound()?)?;
+        let mut input = Metered::new(self.body.clone());
+        let mut body = Body::decode(&mut input, self.version())
+            .with_context(|| format!("a {:?} request is malformed, or names too many things", self.key))?;
+        *self.decoded.lock() = self.charge(body.bound()?.max(input.decoded_bytes))?;
         Ok(body)
     }
 

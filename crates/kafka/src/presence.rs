@@ -5,11 +5,11 @@
 //! its request to a target, [checks](Presence::check) that the caller is still waiting, and then acts only on that target.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
-use sennit_gateway::{CALLERS_PATIENCE, Stalls};
+use sennit_gateway::{BACKLOG_TIME, CALLERS_PATIENCE, Stalls};
 
 use crate::failure::Failure;
 
@@ -29,9 +29,10 @@ struct PresenceState {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     Waiting,
-    /// It has hung up, or its requests may be old. Those behind an old one may be as old, so this lasts.
+    /// Its requests may be old. Those behind an old one may be as old, so this lasts until it has been silent.
     Doubtful,
-    /// A request has been refused for that.
+    HungUp,
+    /// A request has been refused for one of those.
     TurnedAway,
 }
 
@@ -42,15 +43,18 @@ impl Presence {
         Self { stalls, state: Mutex::new(state) }
     }
 
-    pub fn begin_request(&self, received_at: Instant) {
+    pub fn begin_request(&self, received_at: Instant, after_silence: Duration) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
+        if state.standing == Standing::Doubtful && after_silence >= BACKLOG_TIME {
+            state.standing = Standing::Waiting;
+        }
         (state.received_at, state.step_began_at) = (received_at, now);
         self.end_step(state, now);
     }
 
     pub fn record_hang_up(&self) {
         let state = &mut *self.state.lock();
-        state.standing = state.standing.max(Standing::Doubtful);
+        state.standing = state.standing.max(Standing::HungUp);
     }
 
     /// Fails unless the caller is still waiting. The connection then takes no more requests.

@@ -13,6 +13,21 @@ use crate::{BadTopic, Configs, MAX_CONFIGS_BYTES, Origin, Retain, TopicDefinitio
 /// [the topic's](crate::TopicOptions::configs_revision).
 pub type ConfigRevisions = BTreeMap<String, u64>;
 
+/// Where Kafka's tools keep a topic's retention, in milliseconds. It applies again when a spell of compaction ends.
+pub const RETENTION_CONFIG: &str = "retention.ms";
+
+impl Retain {
+    /// As the value of [`RETENTION_CONFIG`].
+    #[doc(hidden)]
+    pub fn to_config(self) -> Option<String> {
+        match self {
+            Self::Default => None,
+            Self::For(age) => Some(age.as_millis().to_string()),
+            Self::Forever => Some("-1".into()),
+        }
+    }
+}
+
 /// What to change. Whatever is named counts as a choice, even if the topic has that value already.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct TopicChange {
@@ -32,12 +47,15 @@ impl TopicDefinition {
 
     /// The topic after `origin` has made the change.
     pub fn changed(&self, origin: Origin, change: &TopicChange) -> Result<Self, BadTopic> {
-        let mut changed = self.clone();
+        let (mut changed, mut configs) = (self.clone(), change.configs.clone());
         if let Some(retain) = change.retain {
             changed.retention = self.retention.changed(origin, retain.validate_for(&self.name)?);
+            if configs.is_empty() && self.options.configs.contains_key(RETENTION_CONFIG) {
+                configs.insert(RETENTION_CONFIG.into(), retain.to_config());
+            }
         }
         let revision = self.config_revisions.values().max().unwrap_or(&self.options.configs_revision) + 1;
-        for (name, value) in &change.configs {
+        for (name, value) in &configs {
             set(&mut changed.options.configs, name, value.as_ref());
             changed.config_revisions.insert(name.clone(), revision);
         }
@@ -48,6 +66,11 @@ impl TopicDefinition {
             changed.options.configs_revision = revision;
         }
         Ok(changed)
+    }
+
+    /// Whether regions chose retentions concurrently, so that [`RETENTION_CONFIG`] may hold the shorter.
+    pub fn has_doubtful_retention_config(&self) -> bool {
+        self.retention.choices().count() > 1 && self.config_revisions.contains_key(RETENTION_CONFIG)
     }
 
     /// Each name has its later value. Of concurrent ones, every region keeps the same.

@@ -18,6 +18,12 @@ pub struct Topic {
 }
 
 impl Topic {
+    /// See [`TopicDefinition::has_doubtful_retention_config`].
+    #[doc(hidden)]
+    pub fn has_doubtful_retention_config(&self) -> bool {
+        self.listing.definition.has_doubtful_retention_config()
+    }
+
     pub fn name(&self) -> &str {
         &self.listing.definition.name
     }

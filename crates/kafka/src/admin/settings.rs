@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use sennit::{Configs, Retain, Topic};
+use sennit_wire::RETENTION_CONFIG as RETENTION;
 
 use crate::Options;
 use crate::failure::Failure;
 
-const RETENTION: &str = "retention.ms";
 const POLICY: &str = "cleanup.policy";
 /// The configs that decide a topic's retention.
 pub const OF_RETENTION: [&str; 2] = [RETENTION, POLICY];
@@ -73,16 +73,15 @@ pub fn retention(configs: &Configs) -> Retain {
 /// A topic's own configs. Its retention may have been changed natively, and then that is what they say.
 pub fn of(topic: &Topic) -> Configs {
     let mut configs = topic.configs().clone();
-    if retention(&configs) == topic.retain() {
+    if retention(&configs) == topic.retain() && !topic.has_doubtful_retention_config() {
         return configs;
     }
-    if is_only_compacted(&configs) {
+    if is_only_compacted(&configs) && topic.retain() != Retain::Forever {
         configs.insert(POLICY.into(), "compact,delete".into());
     }
-    match topic.retain() {
-        Retain::Default => configs.remove(RETENTION),
-        Retain::For(age) => configs.insert(RETENTION.into(), age.as_millis().to_string()),
-        Retain::Forever => configs.insert(RETENTION.into(), "-1".into()),
+    match topic.retain().to_config() {
+        Some(ms) => configs.insert(RETENTION.into(), ms),
+        None => configs.remove(RETENTION),
     };
     configs
 }
