@@ -115,6 +115,9 @@ pub(crate) fn change_topic(
     change: &TopicChange,
 ) -> Result<Response, Refusal> {
     let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    if let Some(retain) = change.retain {
+        retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
+    }
     if let Some(known) = known.filter(|it| digest == Some(it.settings_digest())) {
         let changed = known.changed(ctx.setup.origin, change).map_err(|_| Refusal::Malformed)?;
         if let Some(retain) = change.retain {
