@@ -190,7 +190,7 @@ class Checker:
         """Makes the cluster `name`, and returns whether that worked."""
         for region in REGIONS:
             (top / f"{name}-{region}").mkdir()
-        sites = [f"{region}=127.0.0.1:{PORT + 20 + n}" for n, region in enumerate(REGIONS)]
+        sites = [f"{region}=127.0.0.1:{PORT + 28 + n}" for n, region in enumerate(REGIONS)]
         made = subprocess.run(
             [
                 self.program,

@@ -14,9 +14,9 @@ import tomllib
 from base64 import b64decode
 from urllib.parse import urlencode
 
-# A run takes the loopback ports PORT to PORT+21, and those 1000 and 2000 above the last two.
+# A run takes the loopback ports PORT to PORT+29, and those 1000 and 2000 above the last two.
 PORT = int(os.environ.get("PORT", 27000))
-DEAD_PORT = PORT + 19
+DEAD_PORT = PORT + 27
 REGIONS = ["east", "far"]
 OTHER = {"east": "far", "far": "east"}
 NUMBERED = [str(n) for n in range(8)]

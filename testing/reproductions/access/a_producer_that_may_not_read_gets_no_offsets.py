@@ -1,0 +1,26 @@
+"""In a cluster of over 16 lanes, another region has written a partition. A Kafka producer whose token has only `--append`
+must be told its records' offsets. In the control, the token may also read the topic."""
+import time
+
+from secure_cluster import CONTROL, Cluster, Kafka, batch, main, record
+
+
+def case(folder):
+    cluster = Cluster(folder, {"east": 3, "far": 3}, flags=("--lanes", 18))
+    cluster.must("topic", "create", "orders", "--shards", 1)
+    token = cluster.token("shop", "--append", "orders", "--read", "orders" if CONTROL else "none")
+    cluster.must("append", "--region", "far", "--topic", "orders", "x")
+    while not cluster.must("read", "--topic", "orders"):
+        time.sleep(0.1)
+    connection, offsets = Kafka(cluster, "east-1", token), []
+    for _ in range(5):
+        connection.begin_produce("orders", batch([record(b"x")]))
+        answer = connection.receive()
+        answer.take("i"), answer.string()
+        error, offset = answer.take("iihq")[2:]
+        assert error == 0
+        offsets.append(offset)
+    return [] if offsets == [1, 2, 3, 4, 5] else [f"the acknowledged offsets were {offsets}"]
+
+
+main(case)

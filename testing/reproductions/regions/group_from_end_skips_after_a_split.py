@@ -1,0 +1,55 @@
+"""A group exists in east. In a split, far appends, and then starts the same worker, with start="end".
+Far's entries came after the group's start, so some member must get them, though east's worker is stopped until after the heal.
+`control` leaves the split out."""
+import time
+
+from devcluster import CONTROL, run
+
+
+def work(member, seconds, done):
+    end = time.time() + seconds
+    while time.time() < end:
+        try:
+            batch = member.batch(timeout=0.3)
+            member.commit()
+            done += [entry.data.decode() for entry in batch]
+        except TimeoutError:
+            pass
+        except Exception as error:
+            if not getattr(error, "retryable", False):
+                raise
+            member.rewind()
+
+
+def check(c):
+    east, far, done = c.client("east"), c.client("far"), []
+    here, there = east.create_topic("orders", 1), far.create_topic("orders", 1)
+    time.sleep(2)
+    if not CONTROL:
+        c.cli("fault", "split", "east", "far")
+        time.sleep(3)
+    home = east.session().join_group("billing", here, start="end")
+    east.session().append(here, "first")
+    while "first" not in done:
+        work(home, 1, done)
+    home.leave()
+    orders = [f"order {n}" for n in range(20)]
+    for order in orders:
+        far.session().append(there, order)
+    with far.session().join_group("billing", there, start="end") as other:
+        far.session().append(there, "later")
+        work(other, 3, done)
+    c.cli("fault", "heal")
+    c.cli("status", "--wait", "20", check=False)
+    time.sleep(2)
+    home = east.session().join_group("billing", here, start="end")
+    far.session().append(there, "last")
+    while "last" not in done:
+        work(home, 1, done)
+    work(home, 5, done)
+    missed = [order for order in orders if order not in done]
+    print(f"{len(missed)} of 20 acknowledged orders reached no member; lag {east.describe_group('billing').lag_entries}; status", c.cli("status", check=False).returncode)
+    return missed
+
+
+run(check, "east,far")
