@@ -2051,6 +2051,36 @@ fn a_lane_is_backed_up_though_its_head_cannot_list_the_bucket() {
     assert_eq!(world.replay(EAST, &[0]), appends);
 }
 
+/// BUG-3348. Three nodes have evicted the first records, and the fourth has them.
+#[test]
+fn a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket() {
+    let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::of(&[4], 1, 1) }, Some(0));
+    let [holder, other, _] = world.replicas(EAST, STREAM.lane)[..] else { unreachable!() };
+    world.hide_bucket_from(vec![holder]);
+    let appends = append(&mut world, 100);
+    world.order(EAST, AdminCommand::Drain(other));
+    world.run_until("three evictions", |world| {
+        let has_evicted =
+            |node: &NodeId| world.server(*node).unwrap().store().evicted(STREAM).next().is_some();
+        world.nodes_of(EAST).into_iter().filter(has_evicted).count() == 3
+    });
+    world.order(EAST, AdminCommand::Enlist(other));
+    world.run_for(3 * SECOND);
+    world.refuse_writes(Some("/0/0/"));
+    world.harm_object(&objects(&world)[0], ObjectHarm::Flip);
+    world.hide_bucket_from(Vec::new());
+    assert_eq!(holders(&world, 1), 1);
+
+    let needed = |world: &World| world.server(holder).unwrap().report().history.needed_ranges;
+    world.order(EAST, AdminCommand::Drain(holder));
+    world.run_for(10 * SECOND);
+    assert!(needed(&world) > 0);
+    world.refuse_writes(None);
+    world.outwait(|world| (needed(world) > 0).then(|| "the node is needed".into()));
+    world.destroy(holder);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+}
+
 /// Each move would delay appends, and none may wait for the bucket.
 #[test]
 fn no_lane_moves_when_the_bucket_fails_for_every_node() {

@@ -10,6 +10,7 @@
 //!
 //! The invariants H1 to H4 are in docs/PROTOCOL.md, and the reasons in journal/98.
 
+mod handover;
 mod inventory;
 mod plan;
 mod release;
@@ -20,6 +21,7 @@ use std::ops::RangeInclusive;
 use sennit_storage::{HeldRange, Lsn};
 use sennit_wire::{Generation, HistoryReport, Index, InventoryVersion, NodeId, Stream, Time};
 
+use self::handover::BucketHandover;
 pub(crate) use self::inventory::doubtful_end;
 use self::plan::RepairPlan;
 pub(crate) use self::plan::{Repair, admitted_clock};
@@ -47,6 +49,7 @@ pub(crate) struct HistoryKeeper {
     /// A record of each range that this node is giving up in a merge.
     leaving: BTreeSet<(Stream, Index)>,
     releaser: Releaser,
+    handover: BucketHandover,
     /// Requests to answer once all that had been written when they came is durable.
     vouch_requests: VecDeque<(Lsn, NodeId, VouchRequest)>,
     /// Those whose records are then being read back, and when their releasers will have given up.
@@ -92,6 +95,7 @@ impl HistoryKeeper {
             acknowledged: BTreeMap::new(),
             leaving: BTreeSet::new(),
             releaser: Releaser::default(),
+            handover: BucketHandover::default(),
             vouch_requests: VecDeque::new(),
             reading_back: Vec::new(),
             vouched: BTreeMap::new(),
@@ -240,6 +244,7 @@ impl HistoryKeeper {
             self.earlier_repairs = std::mem::take(&mut self.plan.repairs);
             (self.is_send_due, self.is_plan_stale) = (true, true);
         }
+        self.handover.tick(ctx, &self.plan.handovers);
         if self.is_plan_stale {
             self.replan(ctx);
             self.begin_merges(ctx);
@@ -296,7 +301,7 @@ impl HistoryKeeper {
 
     fn replan(&mut self, ctx: &mut NodeContext) {
         RangeMap::update_admitted(ctx);
-        (self.plan, self.is_plan_stale) = (RepairPlan::make(ctx, self.began), false);
+        (self.plan, self.is_plan_stale) = (RepairPlan::make(ctx, self.began, &self.handover), false);
         // Another node may have lost or released the same records, and each would still count on the other.
         let has_heard = |node, (run, number): InventoryVersion| {
             node == ctx.setup.me.node

@@ -4,11 +4,13 @@
 //! may copy a range twice, or leave it to each other until they agree. Neither can lose a record.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sennit_storage::HeldRange;
 use sennit_wire::{HistoryReport, Index, NodeId, Stamp, Stream, Time, Wire, checksum};
 
+use super::handover::BucketHandover;
 use crate::context::{NodeContext, NodeInventory, RangeMap, RemoteRegions};
 use crate::state::{Holding, RangeState};
 
@@ -23,6 +25,8 @@ pub(super) struct RepairPlan {
     pub merges: Vec<(Stream, Index)>,
     /// The ranges that it was giving up and should keep, since no neighbour can take them.
     pub blocked_merges: Vec<(Stream, RangeInclusive<Index>)>,
+    /// For each stream, the first records that this node must read in the bucket before it may be stopped.
+    pub handovers: BTreeMap<Stream, RangeInclusive<Index>>,
     pub report: HistoryReport,
 }
 
@@ -58,6 +62,11 @@ struct Range {
 }
 
 impl Range {
+    fn count_as_needed(&self, report: &mut HistoryReport) {
+        report.needed_ranges += 1;
+        report.needed_bytes += self.bytes;
+    }
+
     /// The room to allow for a copy, with its padding, its index, and the start of its compaction.
     fn disk_bytes(&self) -> u64 {
         self.bytes + self.bytes / 2
@@ -74,11 +83,12 @@ struct StreamPlanner<'a> {
     wanted: usize,
     /// The lane has put the records up to this one in the bucket.
     archived: Index,
+    handover: &'a BucketHandover,
 }
 
 impl RepairPlan {
     /// `began` is when this node started, and so began to listen for the others.
-    pub fn make(ctx: &NodeContext, began: Time) -> Self {
+    pub fn make(ctx: &NodeContext, began: Time, handover: &BucketHandover) -> Self {
         let mut plan = Self::default();
         plan.report.is_complete = !ctx.map.lanes.is_empty();
         let is_live = |node: &NodeId| RangeMap::live(ctx).any(|(live, _)| live == *node);
@@ -100,7 +110,7 @@ impl RepairPlan {
                 let (holdings, absent) =
                     (RangeMap::holdings(ctx, stream).collect(), awaited.iter().filter_map(held).collect());
                 let archived = RangeMap::archived(ctx, stream);
-                StreamPlanner { ctx, stream, holdings, absent, wanted, archived }.add_to(&mut plan);
+                StreamPlanner { ctx, stream, holdings, absent, wanted, archived, handover }.add_to(&mut plan);
             }
         }
         // The newest local records come first among equals, because no other region may have them yet.
@@ -150,7 +160,9 @@ impl StreamPlanner<'_> {
         self.plan_cache(frontier, plan);
         let ranges = self.ranges(RangeMap::trimmed(self.ctx, stream).max(self.archived) + 1);
         for range in &ranges {
-            self.count_needed(range, &mut plan.report);
+            if self.is_needed(range) {
+                range.count_as_needed(&mut plan.report);
+            }
             // The members have everything from the frontier on, or are getting it.
             if range.first < frontier {
                 self.count_short(range, &mut plan.report);
@@ -203,14 +215,22 @@ impl StreamPlanner<'_> {
         let mut ranges = if start <= self.archived { self.ranges(start) } else { Vec::new() };
         ranges.retain(|range| range.last <= self.archived && !range.holders.is_empty());
         for range in &mut ranges {
+            let rests_on_bucket = self.is_needed(range);
             let evictors = self.holdings.iter().filter(|(_, holding)| holding.has_evicted(range.first));
             range.sure_holders.extend(evictors.map(|(node, _)| *node));
             range.sure_holders.sort_unstable();
             range.sure_holders.dedup();
             range.keepers = self.staying(range).collect();
+            if self.is_needed(range) {
+                range.count_as_needed(&mut plan.report);
+            } else if rests_on_bucket
+                && let Some(unread) = self.handover.unread(stream, range.first..=range.last)
+            {
+                range.count_as_needed(&mut plan.report);
+                plan.handovers.entry(stream).or_insert(unread);
+            }
         }
         for range in &ranges {
-            self.count_needed(range, &mut plan.report);
             if range.first < frontier {
                 self.count_short(range, &mut plan.report);
                 if self.repairers(range, &ranges, plan.report.unheard.len()).contains(&self.ctx.setup.me.node)
@@ -311,14 +331,11 @@ impl StreamPlanner<'_> {
         }
     }
 
-    fn count_needed(&self, range: &Range, report: &mut HistoryReport) {
+    /// Whether this node holds the range, and too few others are keeping it.
+    fn is_needed(&self, range: &Range) -> bool {
         let others = self.staying(range).filter(|node| *node != self.ctx.setup.me.node).count();
-        if range.holders.contains(&self.ctx.setup.me.node)
+        range.holders.contains(&self.ctx.setup.me.node)
             && others < usize::from(self.ctx.known.ranges.wanted_copies)
-        {
-            report.needed_ranges += 1;
-            report.needed_bytes += range.bytes;
-        }
     }
 
     /// The nodes that should copy the range now.
