@@ -193,6 +193,19 @@ fn a_restore_refuses_if_the_bucket_has_lost_what_a_later_change_replaced() {
     it.world.rehearse_restore(EAST).unwrap();
 }
 
+/// BUG-3351. Lane 0's part of the bucket stands still, while lane 1's expires.
+#[test]
+fn a_restore_refuses_if_one_lane_has_expired_beyond_its_point() {
+    let mut it = start(1);
+    it.world.change_settings(EAST, false, |it| it.set_retain_age(Some(6 * SECOND))).unwrap();
+    it.run_in(EAST, async |session| session.append_atomic([0, 1], "both").await.unwrap());
+    await_uploads(&mut it);
+    it.world.refuse_writes(Some("/0/manifests/"));
+    it.run_in(EAST, async |session| session.append(1, "later").await.unwrap());
+    it.world.run_for(12 * SECOND);
+    assert!(it.world.rehearse_restore(EAST).unwrap_err().to_string().contains("no consistent point"));
+}
+
 /// BUG-3097.
 #[test]
 fn a_bucket_that_has_everything_has_a_retirement() {

@@ -278,9 +278,7 @@ impl Backup {
         let stream = Stream { lane: self.layout().epoch_lane(), origin: region };
         let StreamState { clock, deps, .. } = self.trimmed(stream);
         if deps != EpochVector::default() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
-            return Err(io::Error::other(
-                "retention has overtaken the uploads, so the backup has no consistent point",
-            ));
+            return Err(io::Error::other(NO_POINT));
         }
         let (mut cut, mut local) = (deps, closed[region]);
         let mut closed_before = self.trimmed(stream).closed;
@@ -312,6 +310,9 @@ impl Backup {
         let cut = self.cut(bucket)?;
         let rewound = rewind(bucket, self.folder, &mut self.manifests, &cut)?;
         if !self.accepts_loss {
+            if self.streams().any(|stream| self.trimmed(stream).newest_entry > cut[stream.origin]) {
+                return Err(io::Error::other(format!("{NO_POINT}. {WAYS_ON} with what some lanes have")));
+            }
             expect_whole(&rewound)?;
         }
         let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
@@ -765,6 +766,8 @@ fn expect_whole(rewound: &Rewound) -> io::Result<()> {
     let overtaken = rewound.overtaken.values().find_map(|shards| shards.keys().next());
     overtaken.map_or(Ok(()), |shard| Err(overtaken_error(*shard)))
 }
+
+const NO_POINT: &str = "retention has overtaken the uploads, so the backup has no consistent point";
 
 const WAYS_ON: &str = "If the old cluster still runs, restore once `sennit status` says that its bucket has everything. \
     Otherwise restore from another region's bucket, or add --accept-loss to go on";
