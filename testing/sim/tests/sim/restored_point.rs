@@ -9,6 +9,7 @@ use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
+const FAR: Origin = Origin(2);
 const SECOND: Duration = Duration::from_secs(1);
 const EPOCH_LANE: Lane = Lane(2);
 
@@ -204,6 +205,28 @@ fn a_restore_refuses_if_one_lane_has_expired_beyond_its_point() {
     it.run_in(EAST, async |session| session.append(1, "later").await.unwrap());
     it.world.run_for(12 * SECOND);
     assert!(it.world.rehearse_restore(EAST).unwrap_err().to_string().contains("no consistent point"));
+}
+
+/// BUG-3093. The west gets the far entries after the eastern ones, though their stamps alternate.
+#[test]
+fn a_restore_keeps_the_order_of_a_region_that_only_reads() {
+    let mut it = start(3);
+    create(&mut it, "orders", Retain::Forever);
+    await_uploads(&mut it);
+    it.world.isolate(FAR);
+    for (number, region) in [EAST, FAR].repeat(4).into_iter().enumerate() {
+        it.run_in(region, async move |session| {
+            let topic = session.client().topic("orders").await.unwrap();
+            session.append(topic.shard(0).unwrap(), number.to_string()).await.unwrap()
+        });
+        it.world.run_for(SECOND / 10);
+    }
+    it.world.mend_all();
+    it.world.run_for(3 * SECOND);
+    await_uploads(&mut it);
+    let before = [EAST, WEST, FAR].map(|region| topics(&mut it, region));
+    it.restore(EAST);
+    assert_eq!([EAST, WEST, FAR].map(|region| topics(&mut it, region)), before);
 }
 
 /// BUG-3097.

@@ -9,6 +9,7 @@ use sennit_wire::{Epoch, EpochVector, Lane, Origin, Time, TopicId, TopicRetentio
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::joining::try_join;
+use super::order_marks::OrderMarks;
 use super::provenance::{Provenance, sources};
 use super::raises::{LoosePeriodTimer, end_loose_periods, fence_restored_raises, finish_raises};
 use super::remote_topics::RemoteTopics;
@@ -33,6 +34,7 @@ pub(crate) struct EpochAdvancer {
     remote_topics: RemoteTopics,
     provenance: Provenance,
     timing: EpochTiming,
+    order_marks: OrderMarks,
     admitted_at: Time,
     /// Something has been heard since it last looked.
     is_dirty: bool,
@@ -53,6 +55,7 @@ impl EpochAdvancer {
             remote_topics: RemoteTopics::default(),
             provenance: Provenance::default(),
             timing: EpochTiming::default(),
+            order_marks: OrderMarks::default(),
             admitted_at: ctx.now,
             is_dirty: false,
             is_epoch_wanted: false,
@@ -127,7 +130,7 @@ impl EpochAdvancer {
     }
 
     pub fn wake_at(&self) -> Time {
-        self.timing.due_at(self.is_dirty)
+        self.timing.due_at(self.is_dirty).min(self.order_marks.wake_at().max(self.timing.due_at(true)))
     }
 
     /// Returns whether it opened an epoch.
@@ -158,6 +161,7 @@ impl EpochAdvancer {
         catalogue::log_for_new_regions(ctx, builder);
         names::log_for_new_regions(ctx, builder);
         try_join(ctx, builder, &self.remotes);
+        self.order_marks.mark_if_due(ctx, builder, &self.lanes);
         let (present, fence) = (builder.clock.epoch(), builder.fence());
         if self.finished_fence < fence && self.lanes.iter().all(|lane| lane.epoch >= fence) {
             self.finished_fence = fence;

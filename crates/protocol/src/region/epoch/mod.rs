@@ -18,6 +18,7 @@ mod group_logs;
 mod joining;
 mod names;
 mod old_leases;
+mod order_marks;
 mod provenance;
 mod raises;
 mod remote_topics;
