@@ -274,6 +274,8 @@ pub enum Response {
     /// The trim is committed.
     Trimmed {
         id: u64,
+        /// The lane's. What the client appends next follows it, so no restore has that without the trim.
+        clock: Stamp,
     },
     Cutoffs {
         id: u64,

@@ -221,6 +221,10 @@ impl ClientCore {
                 self.calls.answer(id, response, view);
                 self.check_topics(now);
             }
+            Response::Trimmed { id, clock } => {
+                view.see(clock);
+                self.calls.answer(id, response, view);
+            }
             Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)
@@ -253,7 +257,6 @@ impl ClientCore {
             | Response::NameClaimed { id, .. }
             | Response::Report { id, .. }
             | Response::AdminAck { id }
-            | Response::Trimmed { id }
             | Response::Settings { id, .. }
             | Response::Cutoffs { id, .. }
             | Response::Counts { id, .. }

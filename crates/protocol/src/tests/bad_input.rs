@@ -262,7 +262,7 @@ fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
         region.ask(0, Request::Trim { id: 0, lane: Lane(0), cutoffs, seen: Vec::new() })
     };
     assert_eq!(trim(other.shard(0)), Some(Response::Retry { lane: Lane(0) }));
-    assert_eq!(trim(orders.shard(7)), Some(Response::Trimmed { id: 0 }));
+    assert!(matches!(trim(orders.shard(7)), Some(Response::Trimmed { id: 0, .. })));
 }
 
 /// BUG-1082.

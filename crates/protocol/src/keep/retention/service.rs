@@ -77,7 +77,7 @@ impl Retention {
             return ctx.respond(from, retry);
         }
         let answer = match trim_shards(ctx, head.builder(), cutoffs) {
-            Ok(()) => Response::Trimmed { id },
+            Ok(()) => Response::Trimmed { id, clock: head.draft().clock.newest() },
             Err(refusal) => Response::Refused { id, refusal },
         };
         head.builder().on_commit(OnCommit::Respond(from, answer));
