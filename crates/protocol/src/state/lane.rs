@@ -86,6 +86,9 @@ pub(crate) struct LaneState {
     pub unscrubbed: BTreeMap<Origin, Option<(Index, Index)>>,
     #[wire(since = 7)]
     pub undo: UndoLog,
+    /// How far a head last knew the lane's backup to be behind, if that was far.
+    #[wire(since = 7)]
+    pub backup_lag_ms: u64,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -142,6 +145,8 @@ pub(crate) enum Change {
     Unscrubbed(Origin, Option<(Index, Index)>),
     #[wire(tag = 82, since = 7)]
     Undo(UndoChange),
+    #[wire(tag = 83, since = 7)]
+    BackupLag { ms: u64 },
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -270,6 +275,7 @@ impl LaneState {
                 self.settings = *settings;
             }
             Change::RivalTopic(_) | Change::OutlineSum(_) => {}
+            Change::BackupLag { ms } => self.backup_lag_ms = ms,
             Change::Undo(change) => self.apply_to_undo(change),
             Change::Swept(swept) => self.swept = *swept,
             Change::ShardCount(topic, shards) => {

@@ -2081,6 +2081,23 @@ fn a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket() {
     assert_eq!(world.replay(EAST, &[0]), appends);
 }
 
+/// BUG-3347.
+#[test]
+fn a_backups_lag_outlasts_its_heads() {
+    let mut world = world_with(Shape::of(&[3], 1, 1), None);
+    world.refuse_writes(Some(""));
+    append(&mut world, 1);
+    world.run_for(25 * SECOND);
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(2 * SECOND);
+    }
+    assert!(world.status().regions[0].bucket.as_ref().unwrap().lag_ms > 20_000, "{}", world.status());
+    world.refuse_writes(None);
+    await_uploads(&mut world);
+}
+
 /// Each move would delay appends, and none may wait for the bucket.
 #[test]
 fn no_lane_moves_when_the_bucket_fails_for_every_node() {

@@ -29,7 +29,7 @@ use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, UploadProgress, UploadRequest};
 use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState, RegionUuids, UndoChange, UndoMark};
 use crate::timeouts::{
-    MANIFEST_REWRITE_INTERVAL, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
+    MANIFEST_REWRITE_INTERVAL, MAX_BACKUP_LAG, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
     UPLOAD_SILENCE_TIMEOUT,
 };
 
@@ -51,6 +51,9 @@ pub(super) struct Archivist {
     pub orders: Vec<Damage>,
     /// A report shows any rollback of the bucket from before this time.
     pub checked_at: Option<Time>,
+    began: Time,
+    /// How long whatever was waiting then had waited under earlier heads.
+    inherited_lag: Duration,
 }
 
 struct StreamUploads {
@@ -142,7 +145,8 @@ impl Regions {
 }
 
 impl Archivist {
-    pub fn new(ctx: &NodeContext, lane: Lane) -> Self {
+    pub fn new(ctx: &NodeContext, log: &Log) -> Self {
+        let lane = log.lane;
         let uploads = |origin| {
             let stream = Stream { lane, origin };
             let due_through = uploadable_epoch(ctx, stream);
@@ -167,11 +171,27 @@ impl Archivist {
             knocker: Knocker::default(),
             orders: Vec::new(),
             checked_at: None,
+            began: ctx.now,
+            inherited_lag: Duration::from_millis(log.state.backup_lag_ms),
+        }
+    }
+
+    /// The longest that anything has been waiting to reach the bucket.
+    pub fn lag(&self, ctx: &NodeContext) -> Option<Duration> {
+        let since = self.waiting_since(ctx)?;
+        Some(ctx.now - since + if since <= self.began { self.inherited_lag } else { Duration::ZERO })
+    }
+
+    /// Keeps a long lag in the lane's log, for the next head.
+    pub fn commit_lag(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        let lag = self.lag(ctx).filter(|lag| is_behind(ctx, *lag)).unwrap_or_default();
+        if lag.abs_diff(Duration::from_millis(builder.state.backup_lag_ms)) >= MAX_BACKUP_LAG {
+            builder.change(ctx, Change::BackupLag { ms: lag.as_millis() as u64 });
         }
     }
 
     /// A report must not wait for the next tick to show an entry that has been acknowledged.
-    pub fn waiting_since(&self, ctx: &NodeContext) -> Option<Time> {
+    fn waiting_since(&self, ctx: &NodeContext) -> Option<Time> {
         let since = |&StreamUploads { stream, waiting_since, .. }: &StreamUploads| {
             let covered = covered(&ctx.store, stream, ctx.store.archive(stream));
             waiting_since
@@ -448,6 +468,10 @@ impl StreamUploads {
         (self.stage, self.retry_at) =
             (ArchiveStage::Uploading { request, node, heard: ctx.now }, ctx.now + UPLOAD_RETRY_INTERVAL);
     }
+}
+
+pub(super) fn is_behind(ctx: &NodeContext, lag: Duration) -> bool {
+    lag > 2 * ctx.setup.tuning.upload_after + MAX_BACKUP_LAG
 }
 
 /// O7 and O8: whether this head may put anything in the bucket, or commit an object that is there.

@@ -38,7 +38,7 @@ use sennit_wire::{
 };
 
 use self::access::AccessMonitor;
-use self::archivist::{Archivist, may_write};
+use self::archivist::{Archivist, is_behind, may_write};
 use self::marker::{MarkerWatch, is_marker_disputed};
 use self::scrubber::{Scrubber, committed_losses};
 use self::surveyor::Surveyor;
@@ -53,7 +53,7 @@ use crate::state::{
     Archives, Catalogue, Change, CutoffsByTopic, ExplicitCutoffs, LaneState, NameOwners, Placement,
     RegionUuids, RestorePoints, RetentionState, Totals, UndoChange, UndoMark, UndoSteps,
 };
-use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
+use crate::timeouts::EVICT_INTERVAL;
 
 /// Of a stream's ranges of lost records, its lane's state has this many at most.
 const MAX_COMMITTED_LOSSES: usize = 64;
@@ -257,9 +257,10 @@ impl Archiver {
             let generation = ctx.tip(lane).position.generation;
             let known = self.archivists.remove(&lane).filter(|it| it.generation == generation);
             let archivist =
-                self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(ctx, lane)));
+                self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(ctx, log)));
             if let Some(builder) = head.builder_if_active(ctx) {
                 archivist.tick(ctx, log, builder, &mut self.surveyor);
+                archivist.commit_lag(ctx, builder);
                 commit_losses(ctx, &self.scrubber, builder);
                 self.scrubber.commit_rounds(ctx, builder);
                 if lane == ctx.setup.layout.epoch_lane() {
@@ -279,16 +280,18 @@ impl Archiver {
 
     pub fn report(&self, ctx: &NodeContext, replicas: &[Replica]) -> BucketReport {
         // A head that has yet to look at its lane cannot say that nothing waits.
-        let waiting_since = |(lane, placement): (Lane, &Placement)| match self.archivists.get(&lane) {
-            Some(archivist) => archivist.waiting_since(ctx),
-            None => (ctx.store.options().has_bucket && placement.head() == ctx.setup.me).then_some(ctx.now),
+        let lag_of = |(lane, placement): (Lane, &Placement)| match self.archivists.get(&lane) {
+            Some(archivist) => archivist.lag(ctx),
+            None => {
+                (ctx.store.options().has_bucket && placement.head() == ctx.setup.me).then_some(Duration::ZERO)
+            }
         };
         // Nor can one that has yet to list its objects say that the bucket has them.
         let led = || streams(ctx).filter(|stream| self.archivists.contains_key(&stream.lane));
         let scrubbed =
             led().map(|stream| self.scrubber.scrubbed_since(ctx, stream)).min().unwrap_or(Some(ctx.now));
-        let unlisted = led().any(|stream| !self.scrubber.has_listed(ctx, stream)).then_some(ctx.now);
-        let oldest = ctx.map.placements().filter_map(waiting_since).chain(unlisted).min();
+        let unlisted = led().any(|stream| !self.scrubber.has_listed(ctx, stream)).then_some(Duration::ZERO);
+        let lag = ctx.map.placements().filter_map(lag_of).chain(unlisted).max();
         // What the lane knew to be lost counts until its head has looked again.
         let heads =
             streams(ctx).filter(|it| ctx.map.placement(it.lane).is_some_and(|it| it.head() == ctx.setup.me));
@@ -298,7 +301,6 @@ impl Archiver {
         // An old copy is one node's mount, so only those who see it say so.
         let mismatch = ctx.known.ranges.verdicts.mismatch().filter(|(_, it)| *it == BucketMismatch::Foreign);
         let mismatch = mismatch.or(ctx.known.ranges.own_verdicts.mismatch());
-        let lag = oldest.map(|since| ctx.now - since);
         let damage = |stream, records: RangeInclusive<Index>| Damage {
             stream,
             first: *records.start(),
@@ -316,7 +318,7 @@ impl Archiver {
             unrepairable: unrepairable.collect(),
             accepted: accepted.collect(),
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
-            is_behind: lag.is_some_and(|lag| lag > 2 * ctx.setup.tuning.upload_after + MAX_BACKUP_LAG),
+            is_behind: lag.is_some_and(|lag| is_behind(ctx, lag)),
             lacks_identity: self.scrubber.may_be_emptied()
                 || is_marker_disputed(ctx)
                 || self.witness.disagrees()
