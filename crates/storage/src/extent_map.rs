@@ -65,15 +65,26 @@ pub struct Bound {
     wall_ms: u64,
     peak: TimePeak,
     fence: Epoch,
+    counted_bytes: u64,
 }
 
 impl Bound {
     pub fn new(stream_state: &StreamState) -> Self {
-        let StreamState { position, clock, closed, ref deps, entries, newest_entry, wall_ms, peak, fence } =
-            *stream_state;
+        let StreamState {
+            position,
+            clock,
+            closed,
+            ref deps,
+            entries,
+            newest_entry,
+            wall_ms,
+            peak,
+            fence,
+            counted_bytes,
+        } = *stream_state;
         let origins = deps.iter().last().map_or(0, |(origin, _)| origin.0 + 1);
         let deps = (0..origins).map(|origin| deps[Origin(origin)]).collect();
-        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
+        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence, counted_bytes }
     }
 
     pub fn generation(&self) -> Generation {
@@ -81,10 +92,23 @@ impl Bound {
     }
 
     pub fn stream_state(&self) -> StreamState {
-        let Self { position, clock, closed, entries, newest_entry, wall_ms, peak, fence, .. } = *self;
+        let Self {
+            position, clock, closed, entries, newest_entry, wall_ms, peak, fence, counted_bytes, ..
+        } = *self;
         let mut deps = EpochVector::default();
         self.deps.iter().zip(0..).for_each(|(epoch, origin)| deps[Origin(origin)] = *epoch);
-        StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
+        StreamState {
+            position,
+            clock,
+            closed,
+            deps,
+            entries,
+            newest_entry,
+            wall_ms,
+            peak,
+            fence,
+            counted_bytes,
+        }
     }
 }
 

@@ -47,6 +47,39 @@ fn read(world: &mut World, region: Origin, topic: ShardSet) -> Result<Vec<Append
     world.reading(id).ending.clone().unwrap().map(|()| world.reading(id).delivered.clone())
 }
 
+/// BUG-3094.
+#[test]
+fn retain_bytes_counts_an_atomic_or_keyed_entry_once() {
+    const ENTRY_BYTES: usize = 8000;
+    for (width, is_keyed) in [(3, false), (1, true)] {
+        let mut shape = Shape::of(&[3], 4, 4);
+        shape.storage.retain_bytes = Some(100 * ENTRY_BYTES as u64);
+        let mut world = World::healthy(shape);
+        let process = world.new_process(EAST);
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            for number in 0..300 {
+                let (shards, data) = ((0..width).map(|step| (number + step) % 4), vec![7; ENTRY_BYTES]);
+                if is_keyed {
+                    session.append_keyed(&session.client().new_key(), shards, data).await.unwrap();
+                } else {
+                    session.append_atomic(shards, data).await.unwrap();
+                }
+            }
+        });
+        world.run_for(3 * SECOND);
+        let session = process.client().session();
+        let kept = world.block_on(&process, async move {
+            let (mut reader, mut count) = (session.read(0..4, Start::Oldest, Until::End).await.unwrap(), 0);
+            while reader.next().await.transpose().unwrap().is_some() {
+                count += 1;
+            }
+            count
+        });
+        assert!((80..150).contains(&kept), "{kept} are kept");
+    }
+}
+
 /// BUG-3100.
 #[test]
 fn no_age_is_counted_while_a_region_is_paused() {
