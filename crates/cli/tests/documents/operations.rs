@@ -139,6 +139,8 @@ fn every_recipe_works_as_it_is_written() {
     operator.assert_nothing_is_lost("east");
     operator.assert_nothing_is_lost("south");
 
+    operator.terminal.run("sennit topic create orders --shards 1 --region south");
+    operator.terminal.run("sennit append --region south --topic orders 'an order'");
     operator.suffer("back_up", "south-{1..4}");
     operator.suffer("systemctl start sennit", "south-{1..4}");
     operator.terminal.run("sennit append --region south --shard 3 deposit --context deposit");
@@ -146,6 +148,8 @@ fn every_recipe_works_as_it_is_written() {
     operator.suffer("restore", "south-{1..4}");
     operator.suffer("systemctl start sennit", "south-{1..4}");
     operator.assert_status_says("south has stopped");
+    let (function, _) = abandon.split_once("comm ").unwrap();
+    operator.terminal.run(&format!("{function}(own_entries south || true) | grep 'an order'"));
     operator.follow(&abandon);
     operator.assert_nothing_is_lost("east");
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    BadTopic, Epoch, MAX_INCARNATIONS, NewTopic, Request, Response, Retain, Selection, Shard, Shards, Stamp,
-    TOPICS_PER_PAGE, Time, TopicId,
+    BadTopic, Epoch, MAX_INCARNATIONS, NewTopic, Outage, Request, Response, Retain, Selection, Shard, Shards,
+    Stamp, TOPICS_PER_PAGE, Time, TopicId,
 };
 
 use super::calls::{CallId, Target};
@@ -147,11 +147,17 @@ impl FindTopics {
 
     fn ask(&mut self, ctx: &mut OpContext, end: Stamp) {
         let (from, limit) = self.only.map_or((self.next, TOPICS_PER_PAGE), |id| (id, 1));
-        let call = ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), |id| match self.loosens {
+        let target = if self.reads_history(ctx) { Target::Replica } else { Target::Head };
+        let call = ctx.ask(target(ctx.view.layout.epoch_lane()), |id| match self.loosens {
             Some((shard, stride)) => Request::LoosenKeys { id, shard, stride },
             None => Request::Topics { id, from, limit },
         });
         self.stage = LookupStage::Listing(call, end);
+    }
+
+    /// A stopped region still gives its history, and so names the topics to read. It has no end to ask for.
+    fn reads_history(&self, ctx: &OpContext) -> bool {
+        ctx.view.outage == Some(Outage::Stopped) && (self.may_be_remembered || self.only.is_none())
     }
 
     fn ask_end(&mut self, ctx: &mut OpContext) {
@@ -168,10 +174,14 @@ impl FindTopics {
         if let Some(topic) = known.filter(|topic| topic.listing.settled_among >= ctx.view.origins) {
             self.found = vec![topic.clone()];
             return Ok(true);
-        } else if let Some(outage) = ctx.view.outage {
+        } else if let Some(outage) = ctx.view.outage.filter(|_| !self.reads_history(ctx)) {
             return Err(TopicError::Outage(outage));
         }
         match self.stage {
+            LookupStage::New | LookupStage::AskingEnd(_) if self.reads_history(ctx) => {
+                self.asked = ctx.view.topics.news;
+                self.ask(ctx, Stamp::ZERO)
+            }
             LookupStage::New => {
                 self.asked = ctx.view.topics.news;
                 self.ask_end(ctx)
@@ -189,7 +199,10 @@ impl FindTopics {
                     self.next = topics.last().map_or(self.next, |last| TopicId(last.id.0 + 1));
                     topics.retain(|it| self.is_wanted(it));
                     self.found.extend(topics);
-                    if is_last {
+                    if is_last && self.only.is_some() && self.found.is_empty() && self.reads_history(ctx) {
+                        // Another region may have it.
+                        return Err(TopicError::Outage(Outage::Stopped));
+                    } else if is_last {
                         return Ok(true);
                     }
                     self.ask(ctx, end);

@@ -319,8 +319,11 @@ impl Server {
             }
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.setup.layout.epoch_lane();
-                let can_answer =
-                    |it: &&Replica| it.serves_reads() && !it.log().state.catalogue.is_joining(ctx);
+                let is_stopped = self.controller.divergence.is_stopped() || ctx.is_rolled_back();
+                let can_answer = |it: &&Replica| {
+                    (it.serves_reads() || is_stopped && it.is_verified(ctx))
+                        && !it.log().state.catalogue.is_joining(ctx)
+                };
                 let response = match self.replicas.last().filter(can_answer) {
                     Some(it) => it.log().state.catalogue.answer(
                         ctx,

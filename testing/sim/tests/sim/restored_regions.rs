@@ -89,6 +89,41 @@ fn three_regions() -> (World, AppendId) {
     (world, first)
 }
 
+/// BUG-3096.
+#[test]
+fn a_stopped_region_lists_its_topics_and_gives_their_entries() {
+    let (mut world, _) = three_regions();
+    let disks = world.back_up_region(EAST);
+    deposit_and_spend(&mut world);
+    world.isolate(EAST);
+    world.roll_back(&disks);
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let stamp = world.block_on(&process, async move {
+        session.client().create_topic("orders", 1).await.unwrap();
+        let topic = session.client().resize_topic("orders", 2).await.unwrap();
+        session.append(topic.shard(1).unwrap(), "only here").await.unwrap()
+    });
+    world.mend_all();
+    world.run_for(AMPLE);
+    for _ in 0..2 {
+        assert!(has_stopped(&world, EAST));
+        let process = world.new_process(EAST);
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            assert_eq!(session.client().topics().await.unwrap()[0].name(), "orders");
+            let unknown = session.client().topic("other").await;
+            assert!(matches!(unknown, Err(sennit::TopicError::Outage(Outage::Stopped))));
+            let topic = session.client().topic("orders").await.unwrap();
+            let mut reader = session.read([&topic], Start::Oldest, Until::End).await.unwrap();
+            assert_eq!(reader.next().await.unwrap().unwrap().stamp, stamp);
+        });
+        world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
+        world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+        world.run_for(AMPLE);
+    }
+}
+
 #[test]
 fn a_region_whose_disks_are_all_empty_waits_for_them() {
     let (mut world, first) = three_regions();
