@@ -8,7 +8,7 @@ from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
-from wire import Connection, one_topic
+from wire import Connection, one_topic, text
 
 JOIN_GROUP, SYNC_GROUP = 11, 14
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
@@ -45,10 +45,6 @@ def test_an_unforced_move_ends_only_once_the_old_members_have_been_told(cluster,
 
 def test_a_standby_that_still_claims_partitions_is_assigned_none(cluster, topic):
     """BUG-3321 and BUG-3325. Some clients keep their work until a rebalance completes."""
-
-    def text(string):
-        return struct.pack(">h", len(string)) + string.encode()
-
     group = new_name()
     member = Member(cluster.bootstrap(), topic, group)
     poll_until(lambda: member.partitions and describe(cluster.bootstrap("far"), group).members, member)

@@ -1,5 +1,6 @@
 """Consumers share a group, and its commits outlast its coordinator."""
 
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from subprocess import CalledProcessError
 
@@ -9,7 +10,9 @@ from confluent_kafka.admin import AdminClient
 
 from clients import java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
-from wire import Connection
+from wire import Connection, one_topic, text
+
+OFFSET_COMMIT = 8
 
 
 def coordinator_of(cluster, group):
@@ -206,6 +209,30 @@ def test_a_trim_behind_a_snapshot_stops_at_a_groups_commit(cluster, topic, tmp_p
     assert [int(entry["data"]) for entry in cluster.read(topic, "--from", "oldest")] == list(range(4, 10))
 
 
+def test_a_commit_of_version_1_is_stored(own_cluster):
+    """BUG-3327."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    topic, broker = cluster.create_topic(2), Connection(cluster.bootstrap())
+    partitions = [struct.pack(">iqq", index, 7 + index, 1) + text("note") for index in range(2)]
+    answer = broker.call(OFFSET_COMMIT, 1, text("old") + struct.pack(">i", -1) + text("") + one_topic(topic, partitions))
+    assert [answer.take("ih") for _ in answer.partitions()] == [(0, 0), (1, 0)]
+    assert committed(cluster.bootstrap(), "old") == {0: 7, 1: 8}
+
+
+def test_nobody_gives_the_groups_topic_another_count_or_a_shorter_retention(own_cluster, capfd):
+    """BUG-3075."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+
+    def is_refused(action, *words):
+        with pytest.raises(CalledProcessError):
+            cluster.run("topic", action, "_kafka.groups", *words)
+        return "16 shards" in capfd.readouterr().err
+
+    assert is_refused("create", "--shards", 16) and is_refused("create", "--shards", 1, "--retain", "forever")
+    assert committed(cluster.bootstrap(), "first") == {}
+    assert is_refused("set-retention", "30d") and is_refused("set-retention", "default")
+
+
 def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4", "--tls")
     bootstrap, topic = cluster.bootstrap(), cluster.create_topic()
@@ -236,6 +263,11 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
         committed(bootstrap, "theirs", **security(token))
     admin = AdminClient({"bootstrap.servers": bootstrap} | security(token))
     assert {group.group_id for group in admin.list_consumer_groups().result().valid} == {"mine", "watched"}
+
+    cluster.run("read", "--topic", "_kafka.groups", "--from", "end", "--bookmark", cluster.folder / "end")
+    with pytest.raises(CalledProcessError):
+        cluster.run("trim", "--topic", "_kafka.groups", "--before", cluster.folder / "end")
+    assert "grant" in capfd.readouterr().err, "BUG-3075"
 
     for cluster.token, reason in (token, "grant"), (None, "token"):
         for words in ["read"], ["append", "forged"]:

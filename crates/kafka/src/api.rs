@@ -143,7 +143,8 @@ pub fn max_request_bytes(key: ApiKey) -> usize {
 }
 
 fn versions(key: ApiKey, newest: i16) -> RangeInclusive<i16> {
-    key.valid_versions().min..=newest
+    let oldest = if key == ApiKey::OffsetCommit { 1 } else { key.valid_versions().min };
+    oldest..=newest
 }
 
 fn is_understood(request: &Request) -> bool {

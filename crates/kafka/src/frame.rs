@@ -12,6 +12,7 @@ use sennit_gateway::Permit;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::bounds::{Bounded, Budget, Metered};
+use crate::legacy::upgrade_offset_commit;
 
 /// The key and the version, which begin every header.
 const KIND_BYTES: usize = 4;
@@ -70,6 +71,10 @@ impl Prefix {
         let mut body = Metered::new(frame.into_inner().freeze());
         let mut header = RequestHeader::decode(&mut body, self.key.request_header_version(self.version))?;
         header.bound()?;
+        if (self.key, self.version) == (ApiKey::OffsetCommit, 1) {
+            body.rest = upgrade_offset_commit(&body.rest).context("an OffsetCommit request is malformed")?;
+            header.request_api_version = 2;
+        }
         Ok(Request { key: self.key, header, body: body.rest, budget: None, decoded: Mutex::default() })
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | Module | Its question |
 //! |---|---|
-//! | `frame`, `fetched` | How is a request read, and its answer written? |
+//! | `frame`, `legacy`, `fetched` | How is a request read, and its answer written? |
 //! | `failure` | Which of Kafka's codes stands for an error? |
 //! | `bounds` | How much memory may a request cost? |
 //! | `presence` | Is its caller still waiting? |
@@ -43,6 +43,7 @@ mod frame;
 pub mod fuzzing;
 mod group;
 mod in_flight;
+mod legacy;
 mod list_offsets;
 mod metadata;
 mod partition;

@@ -102,19 +102,24 @@ async fn first_since(
     ms: i64,
 ) -> Result<ListOffsetsPartitionResponse, ReadError> {
     let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64);
-    let (oldest, end) = tokio::try_join!(oldest_offset(session, source), session.end_offset(source.sets()))?;
+    let answer_at = |offset: u64, entry: &Entry| {
+        let answer = ListOffsetsPartitionResponse::default().with_timestamp(timestamp_ms(entry));
+        answer.with_offset((source.base + offset) as i64)
+    };
     let logged =
         async { session.read(source.sets(), Start::Time(time), Until::End).await?.next().await.transpose() };
-    let mut found = match logged.await {
-        Err(ReadError::Trimmed { .. }) => first_dated(session, source, oldest, None, i64::MIN).await?,
-        logged => logged?,
-    };
-    let (mut answer, mut offset, mut step) = (ListOffsetsPartitionResponse::default(), end, LOOK_BACK);
+    let (logged, oldest) = (logged.await, oldest_offset(session, source).await?);
+    if let Err(ReadError::Trimmed { .. }) = logged {
+        let first = first_dated(session, source, oldest, None, i64::MIN).await?;
+        return Ok(first.map(|entry| answer_at(oldest, &entry)).unwrap_or_default());
+    }
+    let (mut found, mut answer, mut step) = (logged?, ListOffsetsPartitionResponse::default(), LOOK_BACK);
+    let mut offset = session.end_offset(source.sets()).await?;
     loop {
         if let Some(entry) = &found {
             let uncounted = ReadError::Uncounted(source.shards[0]);
             offset = session.offset_of(source.sets(), entry.stamp).await?.ok_or(uncounted)?;
-            answer = answer.with_offset((source.base + offset) as i64).with_timestamp(timestamp_ms(entry));
+            answer = answer_at(offset, entry);
         }
         if offset <= oldest {
             return Ok(answer);

@@ -52,6 +52,10 @@ pub const MIN_GROUP_AGE: Duration = Duration::from_secs(3600);
 
 /// Holds the commits of every Kafka group. Brokers know it by its first id, so it cannot be deleted.
 pub const KAFKA_GROUPS_TOPIC: &str = "_kafka.groups";
+/// Stored groups are found by this count, so it cannot change.
+pub const KAFKA_GROUPS_SHARDS: u32 = 16;
+/// A Kafka group may be idle for 30 days, and its records are written again each day.
+pub const MIN_KAFKA_GROUPS_AGE: Duration = Duration::from_secs(31 * 24 * 3600);
 
 /// Snapshots are kept in the topic of this prefix and their name.
 pub const SNAPSHOT_PREFIX: &str = "_snapshot.";
@@ -231,6 +235,10 @@ pub enum BadTopic {
     NameSpent,
     #[error("{KAFKA_GROUPS_TOPIC} holds every Kafka group, and cannot be deleted")]
     Permanent,
+    #[error(
+        "{KAFKA_GROUPS_TOPIC} holds every Kafka group, so it needs {KAFKA_GROUPS_SHARDS} shards and a retention of at least 31d"
+    )]
+    KafkaGroups,
     #[error("the topic has {0} shards, and can only be raised to a multiple of that")]
     NotAMultiple(u32),
     #[error("the topics of groups and snapshots cannot be resized")]
@@ -311,6 +319,10 @@ impl Retain {
             }
             Self::For(age) if age < MIN_GROUP_AGE && name.starts_with(GROUP_PREFIX) => {
                 Err(BadTopic::GroupRetention)
+            }
+            Self::Default if name == KAFKA_GROUPS_TOPIC => Err(BadTopic::KafkaGroups),
+            Self::For(age) if age < MIN_KAFKA_GROUPS_AGE && name == KAFKA_GROUPS_TOPIC => {
+                Err(BadTopic::KafkaGroups)
             }
             retain => Ok(retain),
         }
@@ -676,6 +688,9 @@ impl NewTopic {
     /// The topic's id, and its definition as `origin` would create it.
     pub fn define(&self, origin: Origin) -> Result<(TopicId, TopicDefinition), BadTopic> {
         let retain = self.retain.validate_for(&self.name)?;
+        if self.name == KAFKA_GROUPS_TOPIC && self.shards != KAFKA_GROUPS_SHARDS {
+            return Err(BadTopic::KafkaGroups);
+        }
         let mut definition = TopicDefinition::new(&self.name, self.shards, origin, retain);
         definition.options.is_lax = !self.strict_keys && after_own_prefix(&self.name).is_none();
         definition.options.configs = self.configs.clone();

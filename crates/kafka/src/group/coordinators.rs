@@ -12,14 +12,14 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use sennit::{Client, Origin, Retain, Shard, TopicError};
 use sennit_gateway::Host;
+use sennit_wire::MIN_KAFKA_GROUPS_AGE;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tracing::info;
 
 use super::coordinator::{Coordinator, unavailable};
-use super::log::{Log, SNAPSHOT_AFTER};
-use super::stored::EXPIRY;
+use super::log::Log;
 use super::takeover::is_retired;
 use super::{SHARDS, TOPIC, shard_numbered};
 use crate::broker::adjust;
@@ -68,13 +68,7 @@ impl Coordinators {
         if !leads(&client, &*self.host, shard) {
             return Err(ResponseError::NotCoordinator);
         }
-        if !has_topic(&client).await? {
-            // A topic that is kept for ever would stop the bucket from deleting anything.
-            client
-                .create_topic_with(TOPIC, SHARDS, Retain::For(EXPIRY + SNAPSHOT_AFTER))
-                .await
-                .map_err(unavailable)?;
-        }
+        prepare_topic(&client).await.map_err(unavailable)?;
         let coordinator =
             Arc::new(Coordinator::new(Log::take(&client, shard).await.map_err(unavailable)?.into()));
         spawn_local(serve(self.host.clone(), shard, coordinator.clone(), self.retired.clone()));
@@ -160,6 +154,23 @@ async fn serve(
 
 fn leads(client: &Client, host: &dyn Host, shard: Shard) -> bool {
     choose_coordinator(client, host.me(), shard).node_id.0 == host.me().id.0 as i32
+}
+
+/// Creates the topic, or mends one that a client created or changed under release 0.5.0.
+async fn prepare_topic(client: &Client) -> Result<(), TopicError> {
+    // A topic that is kept for ever would stop the bucket from deleting anything.
+    let retain = Retain::For(MIN_KAFKA_GROUPS_AGE);
+    let topic = match client.describe_topic(TOPIC).await {
+        Err(TopicError::Unknown(_)) => client.create_topic_with(TOPIC, SHARDS, retain).await?,
+        Ok(topic) if topic.retain().validate_for(TOPIC).is_err() => {
+            client.set_retention(TOPIC, retain).await?
+        }
+        found => found?,
+    };
+    if topic.shard_count() < SHARDS {
+        client.create_topic_with(TOPIC, SHARDS, topic.retain()).await?;
+    }
+    Ok(())
 }
 
 async fn has_topic(client: &Client) -> Result<bool, ResponseError> {

@@ -26,7 +26,7 @@ const MAX_RECORD_BYTES: usize = 64 << 10;
 /// A snapshot is due after this much, or after twice what a snapshot from each region takes, if that is more.
 const SNAPSHOT_AFTER_BYTES: usize = 256 << 10;
 /// It is also due once a record is this old, so that retention drops nothing that is still needed.
-pub const SNAPSHOT_AFTER: Duration = Duration::from_secs(24 * 3600);
+const SNAPSHOT_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Log {
     session: Session,

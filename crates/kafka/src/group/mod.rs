@@ -44,7 +44,7 @@ use kafka_protocol::messages::{
 use sennit::kafka_groups::{roster, stored};
 use sennit::{KeyHash, Shard, TopicId};
 pub use sennit_gateway::KAFKA_GROUPS_TOPIC as TOPIC;
-use sennit_wire::{GROUP_PREFIX, ShardRanges};
+use sennit_wire::{GROUP_PREFIX, KAFKA_GROUPS_SHARDS as SHARDS, ShardRanges};
 
 use self::coordinator::Coordinator;
 pub use self::coordinators::Coordinators;
@@ -54,8 +54,6 @@ pub use self::takeover::move_group;
 use crate::broker::Caller;
 use crate::frame::Request;
 
-/// Stored groups are found by this count, so it cannot change.
-const SHARDS: u32 = 16;
 const MAX_NAME_BYTES: usize = 1024;
 /// In FindCoordinator, the kinds of key.
 const GROUP_KEY: i8 = 0;

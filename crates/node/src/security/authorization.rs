@@ -10,6 +10,8 @@ use sennit_wire::{
     Response, Retain, Selection, Shard, SubscriptionChange, TopicId, batch_entries,
 };
 
+use super::tokens::of_nodes;
+
 /// What one token may ask of the server.
 #[derive(Clone, Copy)]
 pub struct Permissions<'a>(pub &'a Authorization);
@@ -96,11 +98,21 @@ impl Permissions<'_> {
             Request::Trim { id, cutoffs, .. } => {
                 let (granted, mut shards) =
                     (self.0.grants.trimmable(), cutoffs.iter().flat_map(|it| &it.shards));
-                (granted.is_empty() || !shards.all(|shard| granted.contains(*shard))).then(|| refused(id))
+                let barred = self.topic_of_nodes();
+                let may_trim = |shard: &Shard| {
+                    granted.contains(*shard) && barred.is_none_or(|it| shard.topic() != Some(it))
+                };
+                (granted.is_empty() || !shards.all(may_trim)).then(|| refused(id))
             }
             // Like status, the names of topics are for any token.
             Request::Topics { .. } => None,
         }
+    }
+
+    /// What no token may trim. Only a node knows which records of Kafka's groups have been written again.
+    fn topic_of_nodes(&self) -> Option<TopicId> {
+        let may_be_node = [Principal::UNLIMITED, of_nodes().principal()].contains(&self.0.principal());
+        TopicId::of(sennit_wire::KAFKA_GROUPS_TOPIC).ok().filter(|_| !may_be_node)
     }
 
     /// An age deletes entries, so it needs the grant to trim. A group's own topic is the exception: whoever may append

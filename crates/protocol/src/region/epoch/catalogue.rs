@@ -16,7 +16,7 @@
 //! A deleted topic stays in the catalogue, and never comes back. The next of its name has another id (K3).
 
 use sennit_wire::{
-    Cluster, Epoch, GROUP_PREFIX, MAX_NAMED_BY_GROUP, MAX_TOPICS, MAX_TOPICS_PER_TOKEN,
+    Cluster, Epoch, GROUP_PREFIX, KAFKA_GROUPS_TOPIC, MAX_NAMED_BY_GROUP, MAX_TOPICS, MAX_TOPICS_PER_TOKEN,
     MAX_TOPICS_WITH_DELETED, NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE,
     TopicChange, TopicDefinition, TopicId, TopicListing, TopicOptions, TopicRetention,
 };
@@ -69,7 +69,7 @@ pub(crate) fn create_topic(
         if is_counted {
             change(ctx, builder, CatalogueChange::CreatedBy(principal));
         }
-    } else if new.name.starts_with(GROUP_PREFIX) {
+    } else if new.name.starts_with(GROUP_PREFIX) || new.name == KAFKA_GROUPS_TOPIC {
         // Each member asks for what its topic needs. Whoever came first needed no grant to trim, and must not shorten that.
         let known = &known[&topic].definition;
         let retention = known.retention.created_again(definition.retain());
@@ -97,6 +97,9 @@ pub(crate) fn delete_topic(
     let Some(known) = builder.state.catalogue.topics.get(&topic).filter(|it| !it.is_deleted()) else {
         return builder.answer_lookup(ctx, id, topic);
     };
+    if known.definition.name == KAFKA_GROUPS_TOPIC {
+        return Response::Refused { id, refusal: Refusal::Forbidden };
+    }
     let mut definition = known.definition.clone();
     tracing::info!(name = definition.name, "deleting a topic");
     definition.options.is_deleted = true;
