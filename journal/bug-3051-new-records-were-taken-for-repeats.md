@@ -8,6 +8,7 @@
 
 **Fix.** A lane keeps the range and a digest of each producer's last five batches on a shard. Only an equal batch is a repeat, and any other under used numbers is out of sequence. The later runs of a large batch are taken only after its first.
 The SDK's runs get the same check. But its callers may have more than five in flight, so an older run of theirs is still known by its numbers.
+So is a run that release 0.5 recorded. The first fix took only the last five of those, and an independent test found a large batch refused after an upgrade.
 
 **Rejected.** Matching ranges, as Kafka does, passes every batch of one record. The batch's own checksum covers timestamps, which kafkajs changes at each retry.
 

@@ -6,10 +6,14 @@
 
 **Cause.** After any final refusal, librdkafka takes a new epoch and renumbers its unanswered batches. A lane did not compare batches across epochs. Nor does Kafka 4.4.
 
-**Fix.** A lane keeps a digest of each recent batch's first record, with its timestamp. A new epoch that begins with such a record is refused with `OUT_OF_ORDER_SEQUENCE_NUMBER`, at which librdkafka stops.
+**Fix.** A lane keeps a digest of the last record of each recent batch, and of its first run, with their timestamps. A new epoch whose first run has such a record is refused with `OUT_OF_ORDER_SEQUENCE_NUMBER`, at which librdkafka stops.
+It is not refused if [its connection has had the answers](bug-3201-a-resent-record-stopped-its-producer.md).
 
-**Rejected.** To acknowledge the batch as a repeat would lose a record that was really sent twice in one millisecond.
+**Tries that failed.** The first fix compared only first records. An independent test had a batch's oldest record time out, and librdkafka renumbered the rest.
+To acknowledge the batch as a repeat would lose a record that was really sent twice.
 
-**The cost.** A producer stops where it would have stored a duplicate. So does one whose new epoch begins with such a true twin.
+**The cost.** A producer stops where it would have stored a duplicate.
 
-**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, and `a_later_epoch_may_not_begin_with_the_first_entry_of_a_kept_batch`.
+**What remains.** A batch of over 2 MiB has runs in its middle. If only its records from one of those on are renumbered, that can pass unnoticed. So can a client that answers the refusal with yet another epoch.
+
+**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, and `test_the_end_of_an_unanswered_batch_is_known_under_a_later_epoch`.

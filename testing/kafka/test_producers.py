@@ -33,6 +33,27 @@ def test_other_records_under_used_numbers_are_no_repeat(cluster, topic):
         assert broker.produce(topic, other) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
 
 
+def under_epoch(epoch, old):
+    summed = old[21:51] + struct.pack(">h", epoch) + old[53:]
+    return old[:17] + struct.pack(">I", crc32c(summed)) + summed
+
+
+def test_the_end_of_an_unanswered_batch_is_known_under_a_later_epoch(cluster, topic):
+    """BUG-3057. Only a client that was told so, and takes yet another epoch, gets past that."""
+    one, two, _ = map(Connection, cluster.brokers().values())
+    producer = one.new_producer()
+    assert one.produce(topic, batch([b"timed out", b"b", b"c"], producer, 0)) == (0, 0)
+    rest, refused = batch([b"b", b"c", b"d"], producer, 0), (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
+    assert [two.produce(topic, under_epoch(epoch, rest)) for epoch in [1, 1, 2]] == [refused, refused, (0, 3)]
+
+
+def test_a_later_epoch_may_repeat_a_record_that_was_acknowledged(cluster, topic):
+    """BUG-3201."""
+    broker = Connection(cluster.brokers()["east-1"])
+    record = batch([b"open"], broker.new_producer(), 0)
+    assert [broker.produce(topic, it) for it in [record, under_epoch(1, record)]] == [(0, 0), (0, 1)]
+
+
 def test_a_gap_is_reported_once_the_refused_batch_before_it_is_given_up(cluster, topic):
     """BUG-3061."""
     broker = Connection(cluster.brokers()["east-1"])

@@ -91,10 +91,8 @@ impl<'a> Batch<'a> {
             ProducerBatch { first: self.sequence?.first, entries: self.count as u32, ..Default::default() };
         while let Some(Some(record)) = take_bytes(&mut body) {
             let rest = &mut record.get(1..)?;
-            let timestamp_ms = self.base_timestamp_ms.wrapping_add(take_zigzag(rest)?);
-            let _offset_delta = take_zigzag(rest)?;
+            let (_timestamp_delta, _offset_delta) = (take_zigzag(rest)?, take_zigzag(rest)?);
             batch.digest = mix(batch.digest, checksum64(rest));
-            batch.first_entry.get_or_insert(mix(batch.digest, timestamp_ms as u64));
         }
         Some(batch)
     }

@@ -86,9 +86,8 @@ pub async fn begin(
         let (base, mut partitions) = (found.as_ref().map_or(0, |it| offset_base(&it.topic)), Vec::new());
         for data in &topic.partition_data {
             let noted = unacknowledged.note(&topic.name, data);
-            let is_oldest = noted.is_some_and(|it| it.is_oldest);
             let runs = match &mut found {
-                Ok(found) => submitter.submit_by_present_count(found, data, is_oldest).await,
+                Ok(found) => submitter.submit_by_present_count(found, data, noted).await,
                 Err(failure) => Err(failure.clone()),
             };
             partitions.push(Submitted { index: data.index, base, noted, runs });
@@ -140,11 +139,11 @@ impl Submitter<'_> {
         &mut self,
         found: &mut Found,
         data: &PartitionProduceData,
-        is_oldest: bool,
+        noted: Option<Noted>,
     ) -> Result<Vec<PendingRun>, Failure> {
         use ResponseError::{InvalidRecord, UnknownTopicOrPartition};
         let spare_bytes = self.spare_bytes;
-        let outcome = self.submit(&found.topic, data, is_oldest).await;
+        let outcome = self.submit(&found.topic, data, noted).await;
         if found.is_fresh
             || !matches!(outcome, Err(Failure { kind: InvalidRecord | UnknownTopicOrPartition, .. }))
         {
@@ -156,7 +155,7 @@ impl Submitter<'_> {
             return outcome;
         }
         (found.topic, self.spare_bytes) = (present, spare_bytes);
-        self.submit(&found.topic, data, is_oldest).await
+        self.submit(&found.topic, data, noted).await
     }
 
     /// Every record is checked before any is submitted, so a batch that is refused for good leaves nothing behind.
@@ -164,7 +163,7 @@ impl Submitter<'_> {
         &mut self,
         topic: &Topic,
         data: &PartitionProduceData,
-        is_oldest: bool,
+        noted: Option<Noted>,
     ) -> Result<Vec<PendingRun>, Failure> {
         let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
         let partition = Partition::of(topic.clone(), data.index)?;
@@ -192,9 +191,12 @@ impl Submitter<'_> {
         let identity = batch.identity(&body);
         drop(body);
 
+        let (is_oldest, answered_before) =
+            noted.map_or((false, None), |it| (it.is_oldest, it.answered_before));
         let mut pending = Vec::new();
         for run in numbered(runs, batch.sequence.zip(identity)) {
-            let run = run.after_unacknowledged(!is_oldest || !pending.is_empty());
+            let run =
+                run.after_unacknowledged(!is_oldest || !pending.is_empty()).answered_before(answered_before);
             pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
@@ -235,7 +237,9 @@ fn cut_into_runs(
 }
 
 fn numbered(runs: Vec<Run>, batch: Option<(RecordSequence, ProducerBatch)>) -> Vec<Run> {
-    let Some((mut next, batch)) = batch else { return runs };
+    let Some((mut next, mut batch)) = batch else { return runs };
+    batch.last_entries =
+        runs.first().map(Run::checksum_of_last_entry).zip(runs.last().map(Run::checksum_of_last_entry));
     let mut numbered = Vec::new();
     for run in runs {
         let entries = run.len() as u32;
@@ -279,7 +283,7 @@ async fn finish_topic(
     for Submitted { index, base, noted, runs } in partitions {
         let response = PartitionProduceResponse::default().with_index(index);
         let position = responses.len();
-        let outcome = async { receipts(runs?, noted).await }.await;
+        let outcome = async { receipts(runs?, unacknowledged, noted).await }.await;
         responses.push(match outcome {
             Ok(receipts) => {
                 if let Some(batch) = noted {
@@ -321,8 +325,16 @@ fn offset_or_none(base: u64, offset: Option<u64>) -> i64 {
 }
 
 /// Waits for every run of a batch. Any code but a timeout says that none of the batch is stored (BUG-3058).
-async fn receipts(runs: Vec<PendingRun>, noted: Option<Noted>) -> Result<Vec<RunReceipt>, Failure> {
+async fn receipts(
+    runs: Vec<PendingRun>,
+    unacknowledged: &Unacknowledged,
+    noted: Option<Noted>,
+) -> Result<Vec<RunReceipt>, Failure> {
     let outcomes = join_all(runs).await;
+    if let Some(batch) = noted.filter(|_| outcomes[0] == Err(Refusal::Renumbered.into())) {
+        // librdkafka stops at this. A client that takes yet another epoch, as Java's does, has only new records.
+        unacknowledged.record_answer(batch);
+    }
     let is_refused_whole = outcomes.iter().all(|outcome| outcome.is_err_and(|error| error.is_definite()));
     Result::from_iter(outcomes).map_err(|error| match is_refused_whole {
         true => excuse_gap(error, noted),

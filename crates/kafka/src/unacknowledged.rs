@@ -15,6 +15,9 @@ use sennit::RecordSequence;
 
 use crate::batch::Batch;
 
+/// A connection forgets what it has answered once it has served so many producers, counting each for every partition.
+const MAX_ANSWERED: usize = 4096;
+
 #[derive(Default)]
 pub struct Unacknowledged(Mutex<Attempts>);
 
@@ -23,11 +26,18 @@ struct Attempts {
     /// The serial number of each batch's last attempt, by a hash of its partition and the sequence that follows it.
     last: HashMap<u64, u64>,
     count: u64,
+    /// The sequence after the last batch that had a final answer, by a hash of its partition and producer. A client that
+    /// misses an answer closes its connection, so one that is still here has had these (BUG-3201).
+    answered: HashMap<u64, RecordSequence>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Noted {
     end: u64,
+    producer: u64,
+    next: RecordSequence,
+    /// How far the connection had answered its producer, under an earlier epoch.
+    pub answered_before: Option<RecordSequence>,
     /// Its producer is known to await no earlier batch of the partition.
     pub is_oldest: bool,
 }
@@ -43,11 +53,29 @@ impl Unacknowledged {
             });
         attempts.count += 1;
         let previous = attempts.last.insert(end, attempts.count);
-        Some(Noted { end, is_oldest: previous > attempts.last.get(&start).copied() })
+        let producer = attempts.answered.hasher().hash_one((topic, data.index, sequence.producer));
+        let answered_before =
+            attempts.answered.get(&producer).copied().filter(|it| it.epoch < sequence.epoch);
+        Some(Noted {
+            end,
+            producer,
+            next: sequence.after(count),
+            answered_before,
+            is_oldest: previous > attempts.last.get(&start).copied(),
+        })
     }
 
     pub fn acknowledge(&self, batch: Noted) {
         self.0.lock().last.remove(&batch.end);
+        self.record_answer(batch);
+    }
+
+    pub fn record_answer(&self, batch: Noted) {
+        let answered = &mut self.0.lock().answered;
+        if answered.len() >= MAX_ANSWERED {
+            answered.clear();
+        }
+        answered.insert(batch.producer, batch.next);
     }
 
     pub fn count(&self) -> usize {

@@ -14,6 +14,8 @@ pub struct RunHeader {
     pub follows_unacknowledged: bool,
     /// It matters only with a sequence.
     pub batch: ProducerBatch,
+    /// Its producer is known to have had the answers to all before this, so those cannot be what it has renumbered.
+    pub answered_before: Option<RecordSequence>,
 }
 
 /// What a producer sent as one, and would retry as one. A gateway may cut it into several runs.
@@ -26,9 +28,10 @@ pub struct ProducerBatch {
     pub entries: u32,
     /// Of its entries, without anything that a retry may change.
     pub digest: u64,
-    /// A digest of its first entry, with its timestamp. A batch is known by that if its producer renumbers it under a
-    /// later epoch. It is None if the entries have no timestamps, since equal entries are then common.
-    pub first_entry: Option<u64>,
+    /// The [checksums](crate::checksum64) of the entries that end its first run and its last, timestamps included. If its
+    /// producer renumbers all or the end of it under a later epoch, the first run then has one of those. Only a gateway's
+    /// batches have them, since equal entries are common where there are no timestamps.
+    pub last_entries: Option<(u64, u64)>,
 }
 
 impl ProducerBatch {

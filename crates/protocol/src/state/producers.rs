@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use sennit_wire::{
     Principal, ProducerBatch, ProducerId, RecordSequence, Refusal, RunHeader, Shard, Stamp, TopicId, Wire,
+    batch_entries, checksum64,
 };
 
 use super::legacy::AddedToRow;
@@ -111,17 +112,36 @@ impl Producers {
         let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
         let may_be_forgotten = is_recreated || Some(producer) <= self.forgotten;
         // Brokers give their producers ids by the time, but the SDK's callers may choose any.
-        let predates_restore = batch.first_entry.is_some() && Some(producer) < self.first_since_restore;
+        let predates_restore = batch.last_entries.is_some() && Some(producer) < self.first_since_restore;
         let expected = match self.rows.get(&run.key()) {
             None if predates_restore => return Err(Refusal::ProducerPredatesRestore),
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
             None if may_be_forgotten && may_be_first => first % RecordSequence::MODULUS,
             Some(row) if epoch < row.epoch => return Err(Refusal::StaleProducer),
             Some(row) if epoch == row.epoch => return row.check(run, batch),
-            Some(row) if row.may_have_had(batch) => return Err(Refusal::Renumbered),
             _ => 0,
         };
         if first == expected { Ok(()) } else { Err(Refusal::OutOfSequence { expected }) }
+    }
+
+    /// Refuses the first run of a later epoch if it may have been appended before, and its answer lost (BUG-3057).
+    pub fn check_renumbering(
+        &self,
+        run: &ProducedRun,
+        answered_before: Option<RecordSequence>,
+        entries: &[u8],
+    ) -> Result<(), Refusal> {
+        let row = if run.sequence.first == 0 { self.rows.get(&run.key()) } else { None };
+        let Some(row) = row.filter(|row| row.epoch < run.sequence.epoch) else { return Ok(()) };
+        if answered_before
+            .is_some_and(|it| it.epoch > row.epoch || (it.epoch, it.first) == (row.epoch, row.next))
+        {
+            return Ok(());
+        }
+        let ends =
+            Vec::from_iter(row.batches.0.iter().filter_map(|it| it.last_entries).flat_map(<[u64; 2]>::from));
+        let has_an_end = batch_entries(entries).flatten().any(|(_, entry)| ends.contains(&checksum64(entry)));
+        if has_an_end { Err(Refusal::Renumbered) } else { Ok(()) }
     }
 
     fn has_room_for(&self, principal: Principal, capacity: usize) -> bool {
@@ -185,15 +205,14 @@ impl Producer {
     /// number of runs in flight. A Kafka producer can have one so old only if an older release recorded it.
     fn is_repeat_by_numbers(&self, run: &ProducedRun, batch: &ProducerBatch) -> bool {
         let (first, age) = (run.sequence.first, |first| distance(first, self.next));
-        let is_from_sdk = batch.first_entry.is_none();
+        let is_from_sdk = batch.last_entries.is_none();
+        let has_same_numbers =
+            self.runs.iter().any(|kept| (kept.first, kept.entries) == (first, run.entries));
+        // That release kept five runs, and five large batches have more.
+        let was_dropped =
+            self.batches.0.len() < KEPT && self.runs.iter().all(|kept| age(kept.first) < age(first));
         self.batches.0.first().is_none_or(|oldest| age(oldest.first) < age(first))
-            && (is_from_sdk
-                || self.runs.iter().any(|kept| (kept.first, kept.entries) == (first, run.entries)))
-    }
-
-    /// Whether a batch of a later epoch may be one that was appended, and whose answer was lost (BUG-3057).
-    fn may_have_had(&self, batch: &ProducerBatch) -> bool {
-        batch.first_entry.is_some() && self.batches.0.iter().any(|kept| kept.first_entry == batch.first_entry)
+            && (is_from_sdk || has_same_numbers || was_dropped)
     }
 
     fn begin(&mut self, batch: ProducerBatch) {
@@ -253,7 +272,7 @@ mod tests {
     }
 
     fn own_batch(run: ProducedRun) -> ProducerBatch {
-        ProducerBatch { first: run.sequence.first, entries: run.entries, digest: 0, first_entry: None }
+        ProducerBatch { first: run.sequence.first, entries: run.entries, digest: 0, last_entries: None }
     }
 
     fn offer_part(
@@ -268,7 +287,7 @@ mod tests {
     }
 
     fn kafka_batch(first: u32, entries: u32, digest: u64) -> ProducerBatch {
-        ProducerBatch { first, entries, digest, first_entry: Some(digest) }
+        ProducerBatch { first, entries, digest, last_entries: Some((0, checksum64(&[digest as u8]))) }
     }
 
     /// BUG-3051.
@@ -314,6 +333,13 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_batch_of_many_runs_that_an_older_release_recorded_is_a_repeat() {
+        let table = &mut Producers::default();
+        (0..7).for_each(|number| table.record(&run(1, 0, 10 * number), None, Stamp::ZERO, 0));
+        assert_eq!(offer_part(table, run(1, 0, 0), kafka_batch(0, 70, 1), 0), Err(Refusal::Repeated(None)));
+    }
+
     /// BUG-3153.
     #[test]
     fn a_kafka_producer_from_before_a_restore_is_refused_under_every_epoch() {
@@ -339,12 +365,22 @@ mod tests {
 
     /// BUG-3057.
     #[test]
-    fn a_later_epoch_may_not_begin_with_the_first_entry_of_a_kept_batch() {
+    fn a_later_epoch_may_not_have_the_end_of_an_unanswered_batch() {
         let table = &mut Producers::default();
-        let mut offer =
-            |epoch, first, digest| offer_part(table, run(1, epoch, first), kafka_batch(first, 10, digest), 0);
-        assert_eq!([offer(0, 0, 1), offer(0, 10, 2), offer(0, 20, 2)], [Ok(()); 3]);
-        assert_eq!([offer(1, 0, 2), offer(1, 0, 3)], [Err(Refusal::Renumbered), Ok(())]);
+        for (first, last_entry) in [(0, 1), (10, 2)] {
+            offer_part(table, run(1, 0, first), kafka_batch(first, 10, last_entry), 0).unwrap();
+        }
+        let check = |entries: &[u8], answered_before: Option<(u16, u32)>| {
+            let mut encoded = Vec::new();
+            entries.iter().for_each(|it| sennit_wire::put_batch_entry(&mut encoded, Shard(0), &[*it]));
+            let answered_before = answered_before.map(|(epoch, first)| run(1, epoch, first).sequence);
+            table.check_renumbering(&run(1, 2, 0), answered_before, &encoded)
+        };
+        assert_eq!([check(&[7, 1, 8], None), check(&[2], Some((0, 10)))], [Err(Refusal::Renumbered); 2]);
+        assert_eq!(
+            [check(&[7, 8], None), check(&[2], Some((0, 20))), check(&[2], Some((1, 1)))],
+            [Ok(()); 3]
+        );
     }
 
     #[test]

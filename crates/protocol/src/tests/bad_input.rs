@@ -312,6 +312,7 @@ fn run_of_one_entry(shard: Shard, entries: u32) -> Append {
         sequence: None,
         follows_unacknowledged: false,
         batch: Default::default(),
+        answered_before: None,
     };
     Append { body: Body::Run(header, vec![0, 0].into()), ..batch(0, 0) }
 }

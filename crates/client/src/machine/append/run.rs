@@ -31,6 +31,8 @@ const RUN_OVERHEAD_BYTES: usize = 256;
 pub struct Run {
     header: RunHeader,
     encoded: Vec<u8>,
+    /// Where its last entry begins there.
+    last_entry_at: usize,
     pub(crate) terms: RunTerms,
     pub(crate) is_synchronous: bool,
 }
@@ -58,11 +60,13 @@ impl Run {
             sequence: None,
             follows_unacknowledged: false,
             batch: ProducerBatch::default(),
+            answered_before: None,
         };
         Self {
             header,
             terms: RunTerms::default(),
             is_synchronous: false,
+            last_entry_at: 0,
             encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)),
         }
     }
@@ -79,6 +83,18 @@ impl Run {
     /// batch equals one of its producer's last five.
     pub fn part_of(mut self, batch: ProducerBatch) -> Self {
         self.header.batch = batch;
+        self
+    }
+
+    /// For [`ProducerBatch::last_entries`].
+    pub fn checksum_of_last_entry(&self) -> u64 {
+        checksum64(&self.encoded[self.last_entry_at..])
+    }
+
+    /// Says that its producer has had the answers to all of its batches before this place. Otherwise the first run of a
+    /// later epoch is [refused](Refusal::Renumbered) if it has an entry that ended one of those.
+    pub fn answered_before(mut self, sequence: Option<RecordSequence>) -> Self {
+        self.header.answered_before = sequence;
         self
     }
 
@@ -139,6 +155,7 @@ impl Run {
             return false;
         }
         put_batch_entry_prefix(&mut self.encoded, self.header.shard, length);
+        self.last_entry_at = self.encoded.len();
         write(&mut self.encoded);
         self.header.entries += 1;
         true
@@ -160,7 +177,7 @@ impl Run {
         } = self.header
         {
             let digest = checksum64(&self.encoded);
-            self.header.batch = ProducerBatch { first: sequence.first, entries, digest, first_entry: None };
+            self.header.batch = ProducerBatch { first: sequence.first, entries, digest, last_entries: None };
         }
         (self.header, self.encoded.into())
     }

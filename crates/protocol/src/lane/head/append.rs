@@ -221,6 +221,9 @@ impl Head {
         if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
+        if let Body::Run(header, entries) = &pending.append.body {
+            self.builder.state.producers.check_renumbering(&run, header.answered_before, entries)?;
+        }
         let may_be_first = pending.append.body.run().is_some_and(|it| !it.follows_unacknowledged);
         self.builder.state.producers.check(&run, &batch, may_be_first, capacity)
     }

@@ -1,0 +1,15 @@
+# BUG-3201: a record that was sent again on purpose stopped its producer
+
+2027-01-09. Severity: medium. Status: fixed.
+
+It was in no release.
+
+**How it showed.** An independent test of [BUG-3057](bug-3057-a-renumbered-batch-was-stored-twice.md)'s fix sent one record twice, with a timestamp of its own, and had another refused in between. librdkafka stopped, and Java's producer retried for ever.
+
+**Cause.** The lane took the second record for a renumbered one, though the first had been acknowledged.
+
+**Fix.** A broker tells the lane how far it has answered the producer on the same connection. If that covers every batch, nothing was renumbered. A client that is refused, and takes yet another epoch, goes on too.
+
+**The cost.** A connection remembers up to 4,096 places. librdkafka is still stopped by such a twin if it has changed connections since the first one's answer.
+
+**Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`.
