@@ -17,4 +17,4 @@ Whether a group was busy in another region also compared two wall clocks.
 
 **Cost.** Each change of coordinator can delay an expiry by up to a day, and the upgrade starts every group's 30 days again. Snapshots have two new kinds of record, which 0.5.0 passes over with a warning.
 
-**Test.** `test_snapshots_keep_every_groups_oldest_commit_whatever_the_date`. The tests in `crates/kafka/src/group/state.rs` cover expiry, which no test of processes can reach any more.
+**Test.** `test_snapshots_keep_every_groups_oldest_commit_whatever_the_date`. Expiry has `test_a_group_expires_once_its_coordinator_has_counted_the_rest_of_30_days`, and the tests in `crates/kafka/src/group/state.rs`.

@@ -6,7 +6,7 @@
 
 **Cause.** Brokers took any topic of that name for theirs, and only the SDK refused to delete it.
 
-**Fix.** The catalogue refuses any other count than 16, a retention under 31 days, and a deletion. No token may trim the topic, since only nodes know what has been written again. A coordinator mends a topic that is already wrong before it loads a shard.
+**Fix.** The catalogue refuses any other count than 16, a retention under 31 days, and a deletion. No token may trim the topic, since only nodes know what has been written again. A coordinator adds the shards that an existing topic lacks, and a retention that is too short counts as `forever`.
 
 Appends still follow the grants, as they do for a native group's log, because `sennit group move --kafka` makes them. A cluster without tokens cannot tell a node's trim from a client's.
 

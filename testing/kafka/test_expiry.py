@@ -1,8 +1,7 @@
-"""Commits outlast the snapshots that replace their records, and no wall clock expires them (BUG-3072).
+"""Commits outlast the snapshots that replace their records, and any wall clock (BUG-3072). They go after 30 idle days."""
 
-The cluster is resumed again and again, with its clock set by libfaketime. Expiry itself is tested in `group/state.rs`.
-"""
-
+import re
+import time
 from contextlib import contextmanager
 
 from confluent_kafka import Consumer, TopicPartition
@@ -10,7 +9,10 @@ from confluent_kafka.admin import AdminClient
 
 from clients import debian_path
 from conftest import running
-from members import committed, poll_until, send
+from members import Member, committed, poll_until, send
+from wire import Connection, batch
+
+DAY_MS = 86_400_000
 
 
 def commit(cluster, group, partition, offset):
@@ -54,3 +56,40 @@ def test_snapshots_keep_every_groups_oldest_commit_whatever_the_date(tmp_path, m
     with on_day(0) as cluster:
         commit(cluster, "idle", 1, 9)
         assert groups(cluster) == {"busy": {0: 7, 1: 3}, "idle": {0: 8, 1: 9}}
+
+
+def test_a_group_expires_once_its_coordinator_has_counted_the_rest_of_30_days(own_cluster):
+    """A snapshot says how long each group has been idle. This appends such a record, with more time in it."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    broker = Connection(cluster.bootstrap())
+    cluster.run("topic", "create", "orders", "--shards", 2)
+    send(cluster.bootstrap(), "orders", range(8))
+    commit(cluster, "busy", 0, 7)
+    before = cluster.groups_offsets()
+    member = Member(cluster.bootstrap(), "orders", "idle")
+    poll_until(lambda: len(member.numbers) == 8, member)
+    member.close()
+    [shard] = [index for index, offsets in enumerate(cluster.groups_offsets()) if len(offsets) > len(before[index]) + 2]
+
+    def idle_since():
+        """The version in the record that says so. That has a time of six bytes, and then the type of its protocol."""
+        records = broker.fetch("_kafka.groups", {shard: 0})[shard].batch
+        found = re.search(rb"(\x00[\x01-\x7f]\x00)[\x80-\xff]{5}[\x01-\x7f]\x08consumer", records)
+        return found and found[1]
+
+    def set_idle_time(ms):
+        number = bytes(ms >> shift & 127 | 128 * (shift < 28) for shift in range(0, 35, 7))
+        assert broker.produce("_kafka.groups", batch([b"\x03\x04idle" + version + number]), shard)[0] == 0
+
+    poll_until(idle_since)
+    version = idle_since()
+    set_idle_time(29 * DAY_MS)
+    time.sleep(2.5)
+    assert groups(cluster) == {"busy": {0: 7}, "idle": {0: 8}}
+    set_idle_time(30 * DAY_MS - 1500)
+    poll_until(lambda: groups(cluster) == {"busy": {0: 7}})
+    cluster.run("fault", "restart", "east-1")
+    cluster.wait_until_healthy()
+    assert committed(cluster.bootstrap(), "idle") == {}
+    commit(cluster, "idle", 1, 0)
+    assert groups(cluster) == {"busy": {0: 7}, "idle": {1: 0}}

@@ -156,15 +156,12 @@ fn leads(client: &Client, host: &dyn Host, shard: Shard) -> bool {
     choose_coordinator(client, host.me(), shard).node_id.0 == host.me().id.0 as i32
 }
 
-/// Creates the topic, or mends one that a client created or changed under release 0.5.0.
+/// Creates the topic, or adds the shards that it lacks if a client created it under release 0.5.0.
 async fn prepare_topic(client: &Client) -> Result<(), TopicError> {
     // A topic that is kept for ever would stop the bucket from deleting anything.
     let retain = Retain::For(MIN_KAFKA_GROUPS_AGE);
     let topic = match client.describe_topic(TOPIC).await {
         Err(TopicError::Unknown(_)) => client.create_topic_with(TOPIC, SHARDS, retain).await?,
-        Ok(topic) if topic.retain().validate_for(TOPIC).is_err() => {
-            client.set_retention(TOPIC, retain).await?
-        }
         found => found?,
     };
     if topic.shard_count() < SHARDS {

@@ -244,7 +244,9 @@ impl Conditions {
         }
         // A bookmark from before a raise is stale, which is no mistake. An append waits for a raise that is under way,
         // and is checked again then.
+        // Brokers place Kafka's groups by one count, whatever count their topic was created with.
         if topic.key_stride() == topic.shard_count()
+            || topic.name() == sennit_wire::KAFKA_GROUPS_TOPIC
             || topic.is_being_raised()
             || self.unread_raise_of(topic, shards).is_some()
         {

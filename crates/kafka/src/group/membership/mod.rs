@@ -342,14 +342,14 @@ impl Membership {
         }
     }
 
-    /// Whether a leader that has restarted would hand out other partitions than the members have.
+    /// Whether a leader that has restarted would hand out other partitions than the members have. It ignores their ids,
+    /// since others may have restarted after the leader was told those.
     fn is_outdated_by(&self, request: &SyncGroupRequest) -> bool {
-        let given =
-            BTreeMap::from_iter(request.assignments.iter().map(|it| (it.member_id.as_str(), &it.assignment)));
-        let wanted = |id: &String| given.get(id.as_str()).copied().cloned().unwrap_or_default();
-        let (wanted, held): (Vec<_>, Vec<_>) =
-            self.members.iter().map(|(id, member)| (wanted(id), member.assignment.clone())).unzip();
-        !given.is_empty() && !consumer::has_same_partitions(&self.protocol_type, &wanted, &held)
+        let mut wanted = Vec::from_iter(request.assignments.iter().map(|it| it.assignment.clone()));
+        let mut held = Vec::from_iter(self.members.values().map(|it| it.assignment.clone()));
+        wanted.sort();
+        held.sort();
+        !wanted.is_empty() && !consumer::has_same_partitions(&self.protocol_type, &wanted, &held)
     }
 
     fn find_in(

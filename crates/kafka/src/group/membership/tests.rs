@@ -228,3 +228,11 @@ fn a_static_leader_that_restarts_leads_and_rebalances_only_for_other_topics_or_p
     assert_eq!(restart("c", b'y', 0), (2, None));
     assert_eq!(restart("d", b'y', 1), (2, Some(RebalanceInProgress)));
 }
+
+#[test]
+fn a_leader_that_assigns_to_a_restarted_members_old_id_causes_no_rebalance() {
+    let mut group = Group::stable();
+    group.add("new", Some("host"));
+    assert_eq!(group.sync("a", 2).try_recv().unwrap().assignment, "a");
+    assert_eq!(group.heartbeat("new", 2), Ok(()));
+}
