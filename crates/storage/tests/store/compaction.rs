@@ -350,3 +350,18 @@ fn an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment() 
     }
     assert!(checkpoints <= 3, "{checkpoints} checkpoints");
 }
+
+/// Its peers may have lost the same block, each to damage in another record.
+#[test]
+#[ignore = "open bug: BUG-3098"]
+#[should_panic(expected = "whole records were given up")]
+fn open_bug_damage_to_a_pack_costs_only_the_damaged_record() {
+    let records = noises(1..=300);
+    let (mut rig, (.., needle)) = (packed(&records), entries(&records).swap_remove(19));
+    for name in rig.files(".pack") {
+        let offset = rig.contents(&name).windows(needle.len()).position(|bytes| bytes == needle);
+        offset.into_iter().for_each(|offset| rig.flip(&name, offset));
+    }
+    assert_eq!(rig.ask(REMOTE, from(20), Want::Bundles, 1), Answer::Missing);
+    assert_eq!(rig.gaps(REMOTE), [(20, 20)], "whole records were given up");
+}
