@@ -18,4 +18,4 @@
 
 **The cost.** Such an entry has up to 64 copies, and each lists all of its shards.
 
-**Test.** `an_append_to_many_keys_goes_on_after_a_raise_and_any_retry_gets_its_stamp`.
+**Test.** `an_append_to_many_keys_goes_on_after_a_raise_and_any_retry_gets_its_stamp`. `open_bug_an_append_to_hundreds_of_keys_goes_on_after_a_raise` shows what is left.

@@ -8,4 +8,6 @@
 
 **Fix.** In a raised topic, the fingerprint also has a digest of the keys. An attempt still matches one from before the raise, which has none. That takes a second hash of the data.
 
-**Test.** `an_idempotency_key_is_not_shared_by_keys_that_a_raise_has_parted`.
+**A try that failed.** At first, a true retry from a client that had not heard of the raise was told "key reused". An independent test found that. Such an append is now placed again first.
+
+**Tests.** `a_keyed_retry_is_known_though_its_client_has_not_heard_of_a_raise`, and `an_idempotency_key_is_not_shared_by_keys_that_a_raise_has_parted`.

@@ -14,4 +14,4 @@
 
 **Fix.** After a second, the client goes on without a silent lane whose appends have no key that has moved. Its later batches to that lane are marked, so that they cannot pass the stuck ones. The window is unchanged.
 
-**Test.** `a_fence_does_not_hold_a_clients_appends_behind_one_to_a_silent_lane`.
+**Test.** `a_fence_does_not_hold_a_clients_appends_behind_one_to_a_silent_lane`. `open_bug_atomic_appends_pass_one_that_is_unanswered` shows what is left.

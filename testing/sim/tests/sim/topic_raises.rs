@@ -802,6 +802,21 @@ fn an_idempotency_key_is_not_shared_by_keys_that_a_raise_has_parted() {
     });
 }
 
+/// BUG-3303's first fix called this key reused.
+#[test]
+fn a_keyed_retry_is_known_though_its_client_has_not_heard_of_a_raise() {
+    let mut shop = Shop::open(1);
+    let (unaware, key) = shop.start(EAST, async |client, _| client.new_key());
+    let (key, topic) = (shop.wait(&key), shop.topic.clone());
+    shop.raise(EAST, 8);
+    let credit = async move |client: Client, topic: Topic| {
+        client.session().append_keyed(&key, [topic.key("alice")], "+20").await
+    };
+    let stamp = shop.run(EAST, credit).unwrap();
+    let client = unaware.client();
+    assert_eq!(shop.world.block_on(&unaware, async move { credit(client, topic).await }), Ok(stamp));
+}
+
 /// BUG-3307.
 #[test]
 fn a_fence_does_not_hold_a_clients_appends_behind_one_to_a_silent_lane() {
@@ -823,4 +838,33 @@ fn a_fence_does_not_hold_a_clients_appends_behind_one_to_a_silent_lane() {
     shop.world.clear_filter();
     let [second, first] = shop.wait(&stamps);
     assert!(first < second);
+}
+
+#[test]
+#[ignore = "open bug: BUG-3006"]
+#[should_panic(expected = "BadShardList")]
+fn open_bug_an_append_to_hundreds_of_keys_goes_on_after_a_raise() {
+    let outcome = Shop::open(0).run(EAST, async |client, topic| {
+        client.resize_topic("orders", 256).await.unwrap();
+        client.session().append_atomic((0..300).map(|n| topic.key(format!("seller-{n}"))), "payout").await
+    });
+    outcome.unwrap();
+}
+
+#[test]
+#[ignore = "open bug: BUG-3307"]
+#[should_panic(expected = "they wait for the first")]
+fn open_bug_atomic_appends_pass_one_that_is_unanswered() {
+    let mut shop = Shop::open(0);
+    shop.world
+        .drop_messages(|it| matches!(it.response(), Some(Response::Receipt { id, .. }) if id.serial == 0));
+    let (_, done) = shop.start(EAST, async |client, _| {
+        let (session, tagged, mut last) = (client.session(), Conditions::new().tag("one"), None);
+        for _ in 0..=sennit_wire::WRITER_WINDOW {
+            last = Some(session.submit_if([0], "entry", &tagged).await);
+        }
+        last.unwrap().await.unwrap()
+    });
+    shop.world.run_for(Duration::from_secs(5));
+    assert!(done.is_ready(), "they wait for the first");
 }

@@ -42,14 +42,20 @@ impl PendingAppend {
     }
 
     pub fn lookup(&self, builder: &RecordBuilder) -> DedupStatus {
-        builder.state.lookup(self.principal, &self.append, self.claim.as_deref())
+        match builder.state.lookup(self.principal, &self.append, self.claim.as_deref()) {
+            // It may match once its client has heard of a raise. As a new one, it is refused to be placed again.
+            DedupStatus::KeyReused(_) if self.is_behind_fence(builder) => DedupStatus::New,
+            status => status,
+        }
+    }
+
+    fn is_behind_fence(&self, builder: &RecordBuilder) -> bool {
+        self.append.placing.fence.is_some_and(|fence| fence < builder.fence())
     }
 
     /// K4: refuses an append whose keys may have moved since it was placed.
     pub fn check_placing(&self, builder: &RecordBuilder) -> Result<(), Refusal> {
-        let placing = &self.append.placing;
-        let is_outdated =
-            placing.is_only_for_repeat || placing.fence.is_some_and(|fence| fence < builder.fence());
+        let is_outdated = self.append.placing.is_only_for_repeat || self.is_behind_fence(builder);
         if is_outdated { Err(Refusal::Resized(builder.fence())) } else { Ok(()) }
     }
 
