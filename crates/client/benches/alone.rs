@@ -76,7 +76,7 @@ fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
 
 fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) },
+        Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1), is_current: true },
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
             timing: None,
             parts: Vec::new(),
@@ -102,7 +102,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
         lanes: LAYOUT.all_lanes().map(route).collect(),
         ..Routes::default()
     })));
-    output.push(&Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) });
+    output.push(&Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1), is_current: true });
     loop {
         socket.write_all(&output.drain().collect::<Vec<_>>().concat()).await?;
         input.reserve(64 << 10);

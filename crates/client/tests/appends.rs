@@ -48,7 +48,7 @@ impl Script {
 
     fn new(tuning: Tuning) -> Self {
         let mut script = Self::unmet(tuning);
-        script.hear(Response::Pong { clock: stamp(5), region_uuid: RegionUuid(1) });
+        script.hear(Response::Pong { clock: stamp(5), region_uuid: RegionUuid(1), is_current: true });
         script
     }
 
@@ -141,7 +141,7 @@ fn nothing_is_sent_before_the_region_has_told_its_time() {
     let mut script = Script::unmet(eager());
     script.submit(0);
     assert_eq!(script.sent(100), []);
-    script.hear(Response::Pong { clock: stamp(9), region_uuid: RegionUuid(1) });
+    script.hear(Response::Pong { clock: stamp(9), region_uuid: RegionUuid(1), is_current: true });
     assert_eq!(script.sent(0)[0].after, stamp(9));
 }
 
@@ -164,7 +164,7 @@ fn entries_gather_while_the_lane_is_busy_and_get_consecutive_stamps() {
 fn a_retry_is_the_same_append_and_goes_in_order() {
     let mut script = Script::new(eager());
     let sent = [script.send(0).1, script.send(0).1];
-    script.hear(Response::Pong { clock: stamp(99), region_uuid: RegionUuid(1) });
+    script.hear(Response::Pong { clock: stamp(99), region_uuid: RegionUuid(1), is_current: true });
     assert_eq!(script.sent(390), []);
     assert_eq!(script.sent(120), sent, "after a timeout");
     assert_eq!(script.sent(600), [], "the timeout has doubled");
@@ -414,7 +414,7 @@ fn a_keyed_append_follows_its_key_and_raises_no_other() {
     let made = script.client.new_key();
     assert_eq!(made.to_string().parse(), Ok(made));
     assert_ne!(script.client.new_key(), made);
-    script.hear(Response::Pong { clock: stamp(8), region_uuid: RegionUuid(1) });
+    script.hear(Response::Pong { clock: stamp(8), region_uuid: RegionUuid(1), is_current: true });
     let mut since = |key: AppendKey| {
         script.client.submit_keyed(Time(0), &script.session, &key, &[Shard(0)], b"").unwrap();
         match script.sent(0).pop()? {
@@ -478,13 +478,13 @@ fn a_named_writer_stops_at_its_first_failure_and_never_settles_past_it() {
 fn a_node_from_another_life_of_the_region_is_not_heard_until_it_returns() {
     let mut script = Script::unmet(Tuning::default());
     // A region UUID with no history binds nobody.
-    script.hear(Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(3) });
-    script.hear(Response::Pong { clock: stamp(5), region_uuid: RegionUuid(1) });
-    script.hear(Response::Pong { clock: stamp(99), region_uuid: RegionUuid(2) });
+    script.hear(Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(3), is_current: true });
+    script.hear(Response::Pong { clock: stamp(5), region_uuid: RegionUuid(1), is_current: true });
+    script.hear(Response::Pong { clock: stamp(99), region_uuid: RegionUuid(2), is_current: true });
     script.route(2, [1, 0]);
     assert_eq!((script.client.after(), script.client.routes().version), (stamp(5), (1, 1)));
 
-    script.hear(Response::Pong { clock: stamp(6), region_uuid: RegionUuid(1) });
+    script.hear(Response::Pong { clock: stamp(6), region_uuid: RegionUuid(1), is_current: true });
     script.route(2, [1, 0]);
     assert_eq!((script.client.after(), script.client.routes().version), (stamp(6), (1, 2)));
 }

@@ -24,7 +24,7 @@ impl Peer {
         let mut peer = Self::accept(listener, Greeting::Welcome(CLIENT_VERSION)).await;
         let lanes = vec![Route { generation: Generation(1), replicas: vec![NodeId(1)] }; 2];
         peer.say(Response::Routes(Box::new(Routes { version: (1, 1), lanes, ..Routes::default() }))).await;
-        peer.say(Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) }).await;
+        peer.say(Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1), is_current: true }).await;
         peer
     }
 

@@ -176,6 +176,8 @@ pub enum Response {
         /// The random number that the region drew when it was made, or zero if the node has yet to
         /// hear it. A node says it again as soon as it changes.
         region_uuid: RegionUuid,
+        /// The node serves a lane under a controller. Otherwise its clock may be of any age.
+        is_current: bool,
     },
     Receipt {
         lane: Lane,

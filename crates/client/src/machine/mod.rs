@@ -174,13 +174,16 @@ impl ClientCore {
         if self.view.is_shut_out() {
             self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
         }
+        self.try_meet_region(now, false);
     }
 
     pub fn handle_response(&mut self, now: Time, from: NodeId, response: impl Into<Received>) {
         let Received { response, decoded } = response.into();
         let view = &mut self.view;
         match response {
-            Response::Pong { clock, region_uuid } => self.handle_pong(now, from, clock, region_uuid),
+            Response::Pong { clock, region_uuid, is_current } => {
+                self.handle_pong(now, from, clock, region_uuid, is_current)
+            }
             _ if view.reach(from) == Reach::Recreated => {}
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
             Response::Receipt { lane, id, receipt, position, timing, parts, signature } => {
@@ -264,7 +267,14 @@ impl ClientCore {
         }
     }
 
-    fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, region_uuid: RegionUuid) {
+    fn handle_pong(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        clock: Stamp,
+        region_uuid: RegionUuid,
+        is_current: bool,
+    ) {
         let was_stranger = self.view.reach(from) == Reach::Recreated;
         let is_stranger = self.view.handle_region_uuid(region_uuid, clock);
         match (was_stranger, is_stranger) {
@@ -276,7 +286,16 @@ impl ClientCore {
         self.view.see(clock);
         self.view.count_pong(from, clock);
         self.update_outage(now);
-        if !std::mem::replace(&mut self.view.has_pong, true) {
+        if !self.view.has_pong {
+            self.view.first_pongs.entry(from).or_insert(now);
+        }
+        self.try_meet_region(now, is_current);
+    }
+
+    /// Keys and first attempts are dated by the clocks in pongs, and one with an old date is refused as too old.
+    fn try_meet_region(&mut self, now: Time, has_current_clock: bool) {
+        if !self.view.has_pong && (has_current_clock || self.view.expects_no_better_pong(now)) {
+            self.view.has_pong = true;
             self.wake_everything(now);
         }
     }
@@ -377,6 +396,10 @@ impl ClientCore {
     /// Whether a node has told the client the region's time.
     pub fn has_met_region(&self) -> bool {
         self.view.has_pong
+    }
+
+    pub(crate) fn is_accepted(&self) -> bool {
+        !self.view.first_pongs.is_empty()
     }
 
     /// The highest local stamp that any node has shown this client. New appends come after it.

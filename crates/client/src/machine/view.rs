@@ -93,7 +93,10 @@ pub struct View {
     empty_pongs: BTreeMap<NodeId, u32>,
     /// The nodes that have yet to answer the last ping. Some pongs come unasked.
     pinged: BTreeSet<NodeId>,
+    /// It has a pong with the region's present time, or has given up waiting for one.
     pub has_pong: bool,
+    /// Until then, when each node first answered.
+    pub first_pongs: BTreeMap<NodeId, Time>,
     pub ping_at: Time,
     pub outbox: VecDeque<(NodeId, Request)>,
     pub wakers: Vec<Waker>,
@@ -130,6 +133,7 @@ impl View {
             empty_pongs: BTreeMap::new(),
             pinged: BTreeSet::new(),
             has_pong: false,
+            first_pongs: BTreeMap::new(),
             ping_at: Time::NEVER,
             outbox: VecDeque::new(),
             wakers: Vec::new(),
@@ -215,6 +219,16 @@ impl View {
             self.region_uuid = region_uuid;
         }
         region_uuid.is_known() && self.region_uuid.is_known() && region_uuid != self.region_uuid
+    }
+
+    /// Whether some node has answered, and the rest have too, or are lost, or have missed a round of pings.
+    pub fn expects_no_better_pong(&self, now: Time) -> bool {
+        let Some(first) = self.first_pongs.values().min() else { return false };
+        now - *first >= PING_EVERY / 2
+            || self
+                .nodes
+                .iter()
+                .all(|(node, (_, reach))| reach.is_lost() || self.first_pongs.contains_key(node))
     }
 
     pub fn count_pong(&mut self, from: NodeId, clock: Stamp) {

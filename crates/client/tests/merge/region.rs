@@ -87,7 +87,7 @@ impl Region {
         client.handle_response(
             now,
             NODES[0],
-            Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) },
+            Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1), is_current: true },
         );
         let (loss, furthest, reads) = ([0, 0, 3][world.random.usize(..3)], BTreeMap::new(), BTreeMap::new());
         Self {

@@ -89,7 +89,7 @@ impl Controller {
         }
     }
 
-    fn leader(&self, ctx: &NodeContext) -> Option<NodeId> {
+    pub fn leader(&self, ctx: &NodeContext) -> Option<NodeId> {
         let recent =
             |(_, heard): &(NodeId, Time)| ctx.now - *heard < LEADERLESS_AFTER * self.detector.timeout(ctx);
         self.leader.filter(recent).map(|(node, _)| node)

@@ -353,13 +353,16 @@ impl Server {
     /// A client appends after every clock that it is shown, so a clock of a lost history would have its appends refused.
     pub(super) fn send_pong(&mut self, to: ConnectionId) {
         let ctx = &self.ctx;
-        let is_current = self.controller.has_met_controller && !self.controller.divergence.is_stopped();
-        let verified = self.replicas.iter().filter(|replica| is_current && replica.is_verified(ctx));
+        let is_in_history = self.controller.has_met_controller && !self.controller.divergence.is_stopped();
+        let verified = self.replicas.iter().filter(|replica| is_in_history && replica.is_verified(ctx));
         let clock = verified.map(|replica| ctx.tip(replica.log().lane).clock).fold(Stamp::ZERO, Stamp::max);
         // A disk with no history may be from a founding that came to nothing, and the region has another UUID since.
         let is_known = self.controller.has_met_controller || ctx.map.has_history();
         let region_uuid = if is_known { ctx.region_uuid() } else { RegionUuid::default() };
-        self.ctx.respond(to, Response::Pong { clock, region_uuid });
+        let is_current = is_in_history
+            && self.controller.leader(ctx).is_some()
+            && self.replicas.iter().any(|it| it.is_active(ctx));
+        self.ctx.respond(to, Response::Pong { clock, region_uuid, is_current });
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {

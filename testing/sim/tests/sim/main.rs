@@ -71,6 +71,7 @@ mod shared_state;
 mod slow_heals;
 mod slow_starts;
 mod snapshots;
+mod stale_nodes;
 mod stale_routes;
 mod status;
 mod stillness;
