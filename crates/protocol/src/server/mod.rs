@@ -3,6 +3,7 @@
 mod agenda;
 mod idle;
 mod inputs;
+mod known_trims;
 mod report;
 mod round;
 mod stalls;
@@ -15,6 +16,7 @@ use sennit_wire::{BootId, Lane, Outage, Rope, Shares, Time, Totals, Wire};
 
 use self::agenda::Agenda;
 use self::idle::IdleState;
+use self::known_trims::KnownTrims;
 use self::stalls::StallLog;
 use crate::config::Config;
 use crate::context::{
@@ -59,6 +61,7 @@ pub struct Server {
     settings: SettingsLearner,
     senders: MirrorSenders,
     handovers: Handovers,
+    known_trims: KnownTrims,
     reads: ReadService,
     subscriptions: Subscriptions,
     /// The disk reads that are under way for clients' verifications.
@@ -187,6 +190,7 @@ impl Server {
             settings: SettingsLearner::default(),
             senders: MirrorSenders::default(),
             handovers: Handovers::default(),
+            known_trims: KnownTrims::default(),
             reads: ReadService::default(),
             subscriptions: Subscriptions::default(),
             clients: BTreeSet::new(),
