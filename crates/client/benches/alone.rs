@@ -76,7 +76,9 @@ fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
 
 fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1), is_current: true },
+        Request::Ping { .. } => {
+            Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1), is_current: true }
+        }
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
             timing: None,
             parts: Vec::new(),

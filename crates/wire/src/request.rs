@@ -12,7 +12,12 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Request {
     /// Answered by [`Response::Pong`]. Also sent as a keep-alive.
-    Ping,
+    Ping {
+        /// Since the connection opened, by the client's monotonic clock.
+        sent_nanos: u64,
+    },
+    /// The answer to a [`Response::Challenge`].
+    Echo(u64),
     /// To a lane's head.
     Append(Append),
     /// To a lane's head: fences all earlier incarnations of a named writer. Incarnation 0 asks for
@@ -301,6 +306,8 @@ pub enum Response {
         clock: Stamp,
         ownership: Ownership,
     },
+    /// The client has been silent, so what comes from it now may be old. It may change nothing until it [echoes](Request::Echo) this.
+    Challenge(u64),
 }
 
 impl Response {

@@ -185,6 +185,7 @@ impl ClientCore {
                 self.handle_pong(now, from, clock, region_uuid, is_current)
             }
             _ if view.reach(from) == Reach::Recreated => {}
+            Response::Challenge(number) => view.outbox.push_back((from, Request::Echo(number))),
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
             Response::Receipt { lane, id, receipt, position, timing, parts, signature } => {
                 view.signed_commits.see(Anchor { lane, position }, signature);

@@ -93,6 +93,7 @@ pub struct View {
     empty_pongs: BTreeMap<NodeId, u32>,
     /// The nodes that have yet to answer the last ping. Some pongs come unasked.
     pinged: BTreeSet<NodeId>,
+    connected_at: BTreeMap<NodeId, Time>,
     /// It has a pong with the region's present time, or has given up waiting for one.
     pub has_pong: bool,
     /// Until then, when each node first answered.
@@ -132,6 +133,7 @@ impl View {
             trimmable: ShardRanges::all(),
             empty_pongs: BTreeMap::new(),
             pinged: BTreeSet::new(),
+            connected_at: BTreeMap::new(),
             has_pong: false,
             first_pongs: BTreeMap::new(),
             ping_at: Time::NEVER,
@@ -153,6 +155,7 @@ impl View {
     pub fn connect(&mut self, now: Time, node: NodeId) {
         self.nodes.entry(node).and_modify(|(_, reach)| *reach = Reach::Connected);
         self.signed_commits.resend(node);
+        self.connected_at.insert(node, now);
         self.ping_at = self.ping_at.min(now + PING_EVERY);
     }
 
@@ -266,8 +269,13 @@ impl View {
             self.ping_at = now + PING_EVERY;
             // A node of a recreated region is pinged too, in case its node comes back with the region's own UUID.
             let connected = self.nodes.iter().filter(|(_, (_, reach))| reach.is_open());
+            let opened_at = |node| self.connected_at.get(node).map_or(now.0, |at| at.0);
             self.pinged = connected.map(|(node, _)| *node).collect();
-            self.outbox.extend(self.pinged.iter().map(|node| (*node, Request::Ping)));
+            self.outbox.extend(
+                self.pinged
+                    .iter()
+                    .map(|node| (*node, Request::Ping { sent_nanos: now.0.saturating_sub(opened_at(node)) })),
+            );
         }
     }
 

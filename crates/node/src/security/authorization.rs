@@ -82,7 +82,8 @@ impl Permissions<'_> {
             Request::Admin { id, .. } | Request::SetSettings { id, .. } | Request::MarkBucket { id } => {
                 (!self.0.grants.admin).then(|| refused(id))
             }
-            Request::Ping
+            Request::Ping { .. }
+            | Request::Echo(_)
             | Request::Cancel { .. }
             | Request::AdvanceClock { .. }
             | Request::Clocks { .. }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit_link::meter::{Meter, OwnQueues};
-use sennit_wire::{Generation, Lane, NodeId, Origin, Response, Time};
+use sennit_wire::{Generation, Lane, NodeId, Origin, Request, Response, Time};
 
 use super::NodeContext;
 use super::outbox::Outbox;
@@ -29,7 +29,7 @@ use crate::messages::{
     PeerMessage, ReplicaMessage, Replicate, ReplicationMessage, Timing, Vitals,
 };
 use crate::state::ClusterMap;
-use crate::timeouts::{FULL_LINK_HOLD_DOWN, MAX_TRANSFER_WAIT, SLOW_MESSAGE_DELAY};
+use crate::timeouts::{CLIENT_SILENCE_TIMEOUT, FULL_LINK_HOLD_DOWN, MAX_TRANSFER_WAIT, SLOW_MESSAGE_DELAY};
 
 /// This node's end of its links to other nodes and to clients.
 #[derive(Default)]
@@ -62,6 +62,38 @@ struct Client {
     heard_at: Time,
     /// When the first part of its unfinished request came.
     request_began: Option<Time>,
+    /// What it must echo before it may change anything.
+    challenge: Option<u64>,
+    /// The last that came while it had no challenge. The handshake counts as the first.
+    ping: PingTimes,
+}
+
+/// Each is by the clock of its own end.
+#[derive(Clone, Copy)]
+struct PingTimes {
+    sent: Time,
+    arrived: Time,
+}
+
+impl Client {
+    /// A live client pings every second. After a longer silence, its bytes may have waited in a kernel or a proxy for a link to
+    /// heal, while it died and its successor went on. A round trip shows that it is still there (promise 7).
+    fn record_heard(&mut self, now: Time) {
+        if now - self.heard_at >= CLIENT_SILENCE_TIMEOUT {
+            self.challenge = Some(now.0);
+        }
+        self.heard_at = now;
+    }
+
+    /// A ping that has crossed as quickly as the last shows that the silence was the client's own pause.
+    fn handle_ping(&mut self, ping: PingTimes) {
+        let delay_since = |last: PingTimes| {
+            (ping.arrived - last.arrived).saturating_sub(ping.sent.max(last.sent) - last.sent)
+        };
+        if self.challenge.is_none() || delay_since(self.ping) < SLOW_MESSAGE_DELAY {
+            (self.challenge, self.ping) = (None, ping);
+        }
+    }
 }
 
 impl Links {
@@ -119,18 +151,39 @@ impl Links {
     }
 
     pub fn handle_connected(&mut self, now: Time, client: ConnectionId) {
-        self.clients.insert(client, Client { heard_at: now, request_began: None });
+        self.clients.insert(
+            client,
+            Client {
+                heard_at: now,
+                request_began: None,
+                challenge: None,
+                ping: PingTimes { sent: Time(0), arrived: now },
+            },
+        );
     }
 
-    pub fn handle_request(&mut self, now: Time, client: ConnectionId) {
+    pub fn handle_request(&mut self, now: Time, client: ConnectionId, request: &Request) {
         self.received_messages += 1;
-        self.clients.entry(client).and_modify(|it| *it = Client { heard_at: now, request_began: None });
+        let Some(client) = self.clients.get_mut(&client) else { return };
+        client.record_heard(now);
+        client.request_began = None;
+        match *request {
+            Request::Ping { sent_nanos } => {
+                client.handle_ping(PingTimes { sent: Time(sent_nanos), arrived: now })
+            }
+            Request::Echo(number) if client.challenge == Some(number) => client.challenge = None,
+            _ => {}
+        }
+    }
+
+    pub fn challenge(&self, client: ConnectionId) -> Option<u64> {
+        self.clients.get(&client)?.challenge
     }
 
     pub fn handle_request_part(&mut self, now: Time, client: ConnectionId) {
         let Some(client) = self.clients.get_mut(&client) else { return };
         let began = *client.request_began.get_or_insert(now);
-        client.heard_at = now;
+        client.record_heard(now);
         self.received_bytes += PART_BYTES as u64;
         if now - began >= SLOW_MESSAGE_DELAY {
             self.receiving_at = Some(now);

@@ -37,7 +37,7 @@ impl Server {
             Input::Peer { .. }
                 | Input::Disk(_)
                 | Input::Request {
-                    request: Request::Ping
+                    request: Request::Ping { .. }
                         | Request::Read(_)
                         | Request::Subscribe(_)
                         | Request::Report { .. },

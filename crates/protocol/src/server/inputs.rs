@@ -48,7 +48,7 @@ impl Server {
                 self.region.notice.send(&mut self.ctx, client);
             }
             Input::Request { from, principal, request } => {
-                self.ctx.flow.links.handle_request(now.time, from);
+                self.ctx.flow.links.handle_request(now.time, from, &request);
                 self.handle_request(from, principal, request);
             }
             Input::RequestPart(from) => self.ctx.flow.links.handle_request_part(now.time, from),
@@ -197,8 +197,17 @@ impl Server {
         if matches!(request, Request::Append(_)) {
             self.reads.record_append(ctx.now, principal);
         }
+        if let Some(number) = ctx.flow.links.challenge(from)
+            && !matches!(request, Request::Echo(_))
+        {
+            ctx.respond(from, Response::Challenge(number));
+            if let Some(lane) = lane_changed_by(&request, ctx.setup.layout.epoch_lane()) {
+                return ctx.respond(from, Response::Retry { lane });
+            }
+        }
         match request {
-            Request::Ping => self.send_pong(from),
+            Request::Ping { .. } => self.send_pong(from),
+            Request::Echo(_) => {}
             Request::Report { id, checked_within_ms } => {
                 self.archiver.check_bucket(ctx, checked_within_ms);
                 let report = Box::new(self.checked_report(checked_within_ms));
@@ -430,5 +439,28 @@ impl Server {
             }
             None => {}
         }
+    }
+}
+
+/// None if the request changes nothing that an application could see. The region's own affairs count as the epoch lane's.
+fn lane_changed_by(request: &Request, epoch_lane: Lane) -> Option<Lane> {
+    match request {
+        Request::Append(Append { lane, .. }) | Request::Fence { lane, .. } | Request::Trim { lane, .. } => {
+            Some(*lane)
+        }
+        Request::Ping { .. }
+        | Request::Read(_)
+        | Request::Subscribe(_)
+        | Request::Cancel { .. }
+        | Request::AdvanceClock { .. }
+        | Request::OpenEpoch { .. }
+        | Request::End { .. }
+        | Request::Report { .. }
+        | Request::Verify { .. }
+        | Request::Topics { .. }
+        | Request::Cutoffs { .. }
+        | Request::Count { .. }
+        | Request::Clocks { .. } => None,
+        _ => Some(epoch_lane),
     }
 }

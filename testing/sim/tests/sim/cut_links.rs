@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::{Start, Until};
-use sennit_sim::{Death, Party, Shape, World};
+use sennit_sim::{Death, Fate, Party, Shape, World};
 use sennit_wire::{Lane, NodeId, Origin};
 
 const EAST: Origin = Origin(0);
@@ -119,5 +119,29 @@ fn a_region_recovers_from_a_power_cut_though_a_link_to_its_lowest_node_is_cut() 
         world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
         world.run_for(3 * SECOND);
         assert_serves(&mut world, 3, &format!("n{from} > n{to}, both ways: {is_both_ways}"));
+    }
+}
+
+/// BUG-3305. The client's kernel keeps its bytes through a cut, and sends them at the heal.
+#[test]
+fn a_request_that_was_held_up_is_carried_out_only_if_its_client_is_alive() {
+    for is_alive in [false, true] {
+        let mut world = World::healthy(Shape::of(&[3], 2, 2));
+        let session = world.new_session(EAST);
+        let (client, mut expected) = (world.client_of(session), world.append_in_turn(session, 0, 1));
+        world.filter(move |it| if it.from == Party::Client(client) { Fate::Hold } else { Fate::Deliver });
+        let late = world.append(session, &[0, 1]);
+        world.run_for(SECOND / 10);
+        if !is_alive {
+            world.freeze_client(client);
+        }
+        world.run_for(2 * SECOND);
+        let successor = world.new_session(EAST);
+        expected.extend(world.append_in_turn(successor, 0, 1));
+        expected.extend(is_alive.then_some(late));
+        world.clear_filter();
+        world.take_held().into_iter().for_each(|it| world.deliver(it));
+        world.run_for(SECOND);
+        assert_eq!(world.replay(EAST, &[0]), expected);
     }
 }
