@@ -183,6 +183,8 @@ pub struct Key {
     pub hash: (u64, u64),
     /// A local stamp from before the key's first use, and no higher than the append's `after`.
     pub since: Stamp,
+    /// `since` is only from before this client's first use, and another may have used the key earlier.
+    pub is_undated: bool,
 }
 
 /// An append's fate. Every retry gets the same one.

@@ -79,6 +79,9 @@ pub(crate) struct Placement {
     /// A record that some node knew to be committed when the lane last moved, or a controller was formed. The head must have it (C10).
     #[wire(since = 5)]
     pub committed: Position,
+    /// The newest generation that was allowed to open by an overrule.
+    #[wire(since = 7)]
+    pub last_overruled: Generation,
 }
 
 impl Placement {
@@ -96,6 +99,7 @@ impl Placement {
             earlier: vec![everyone],
             overruled: false,
             committed: Position::default(),
+            last_overruled: Generation(0),
         }
     }
 
@@ -108,6 +112,9 @@ impl Placement {
             replica_set.generation == self.active || !replica_set.has_same_members(&replaced)
         });
         self.earlier.push(replaced);
+        if self.overruled {
+            self.last_overruled = generation;
+        }
     }
 
     /// C10: no head may open the lane without this record, which some node has heard to be committed. But to go on

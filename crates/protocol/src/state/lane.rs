@@ -15,7 +15,7 @@ use super::catalogue::{Catalogue, CatalogueChange, ShardCount, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
-use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
+use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable, Overrule};
 use super::name_owners::{NameClaim, NameOwners};
 use super::numberings::Numberings;
 use super::producers::{ProducedRun, Producers};
@@ -159,6 +159,11 @@ pub(crate) enum Change {
     /// The lane was overruled. Unknown keys wait until [`Self::ForgetKeys`] says which may have been lost.
     #[wire(tag = 60)]
     DoubtKeys,
+    /// The lane was overruled, so for a window it cannot tell whether an undated key is new.
+    #[wire(tag = 62, since = 7)]
+    DoubtUndatedKeys,
+    #[wire(tag = 63, since = 7)]
+    OtherLaneOverruled(Lane, Overrule),
     /// How many entries shards have had in this origin's stream.
     #[wire(tag = 40)]
     Totals(Origin, Box<Tally>),
@@ -298,6 +303,8 @@ impl LaneState {
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
+            Change::DoubtUndatedKeys => self.keys.lost_at_ms = Some(self.keys.clock_ms()),
+            Change::OtherLaneOverruled(lane, overrule) => drop(self.keys.overrules.insert(lane, overrule)),
             Change::DoubtKeys => self.doubts_keys = true,
             Change::ForgetKeys(through) => {
                 self.keys.forget_through(through);
@@ -331,6 +338,7 @@ impl LaneState {
             _ if by_writer == too_old => too_old,
             KeyStatus::Reused(stamp) => DedupStatus::KeyReused(stamp),
             KeyStatus::Expired => too_old,
+            KeyStatus::Unused if key.is_undated && self.keys.lost_at_ms.is_some() => too_old,
             KeyStatus::Unused if self.doubts_keys => DedupStatus::KeysUnavailable,
             KeyStatus::Unused => DedupStatus::New,
         }

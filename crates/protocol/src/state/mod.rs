@@ -50,7 +50,7 @@ pub(crate) use self::hard_state::{
     Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots,
 };
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
-pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
+pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, Overrule, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameEntry, NameOwners};
 pub(crate) use self::producers::{ProducedRun, Producers};

@@ -61,7 +61,10 @@ fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
         (spread(&[0, 4], None, 1), Refusal::UnknownShard(Shard(4))),
         (spread(&[0, 1], None, 101), too_large),
         (spread(&[1, 3], None, 1), Refusal::Malformed),
-        (spread(&[0, 1], Some(Key { hash: (0, 0), since: Stamp::MAX }), 1), Refusal::Malformed),
+        (
+            spread(&[0, 1], Some(Key { hash: (0, 0), since: Stamp::MAX, is_undated: false }), 1),
+            Refusal::Malformed,
+        ),
     ];
     for (append, refusal) in cases {
         let mut region = region();
@@ -221,8 +224,11 @@ fn an_append_that_was_refused_for_its_topic_stays_so_at_a_new_head_that_has_the_
         let body = Body::Atomic { tagging: None, shards, key, data: Default::default() };
         Append { body, ..atomic(WRITER, serial, &[0]) }
     };
-    let appends =
-        [batch_to(shard), spread(0, None), spread(1, Some(Key { hash: (1, 2), since: Stamp::ZERO }))];
+    let appends = [
+        batch_to(shard),
+        spread(0, None),
+        spread(1, Some(Key { hash: (1, 2), since: Stamp::ZERO, is_undated: false })),
+    ];
     let refusal = Receipt::Refused(Refusal::UnknownShard(shard));
     appends.iter().for_each(|append| assert_eq!(region.append(append), refusal));
     let topic = NewTopic::new("late", 1);

@@ -61,7 +61,7 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
 /// An entry from a writer of its own, under the one key that all of these share. Lane 0 remembers it.
 pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
     let id = AppendId { writer: WriterId { key: writer, ..WRITER }, sequence: Sequence::Atomics, serial: 0 };
-    let key = Some(Key { hash: (0, 0), since: Stamp::ZERO });
+    let key = Some(Key { hash: (0, 0), since: Stamp::ZERO, is_undated: false });
     let body = Body::Atomic {
         shards: shards.iter().map(Shard::from).collect(),
         key,
@@ -126,7 +126,7 @@ pub fn since(stamp: Stamp, mut append: Append) -> Append {
 /// The same append under the key that [`keyed`] uses, so that lane 0 decides it.
 pub fn under_key(mut append: Append) -> Append {
     if let Body::Atomic { key, .. } = &mut append.body {
-        *key = Some(Key { hash: (0, 0), since: Stamp::ZERO });
+        *key = Some(Key { hash: (0, 0), since: Stamp::ZERO, is_undated: false });
     }
     Append { lane: Lane(0), ..append }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::{AppendKey, Client, Start, Until};
+use sennit::{AppendKey, Client, KeyedError, Start, Until};
 use sennit_sim::{Shape, World};
 use sennit_storage::MemoryDisk;
 use sennit_wire::{AdminCommand, Lane, Origin};
@@ -86,4 +86,43 @@ fn nor_is_it_if_the_entrys_lane_was_down_at_the_overrule() {
     assert_eq!(world.status().lanes[1].waiting, None, "{}", world.status());
     world.run_for(15 * SECOND);
     assert_a_retry_appends_nothing(&mut world, key);
+}
+
+fn retry(world: &mut World, key: AppendKey, shard: u32) -> Result<sennit_wire::Stamp, KeyedError> {
+    run(world, async move |client| client.session().append_keyed(&key, [shard], "pay 100").await)
+}
+
+fn undated_keys(world: &World, lane: Lane) -> impl Iterator<Item = AppendKey> + use<> {
+    let layout = world.shape().cluster.layout();
+    (0..).map(|it: u32| AppendKey::undated(it.to_string())).filter(move |it| it.lane(layout) == lane)
+}
+
+/// BUG-3302.
+#[test]
+fn nor_is_one_under_an_undated_key_and_new_ones_are_taken_after_the_window() {
+    let mut shape = Shape::of(&[9], 3, 3);
+    shape.tuning.key_window = 60 * SECOND;
+    let mut world = World::healthy(shape);
+    world.run_for(30 * SECOND);
+    let mut keys = undated_keys(&world, KEYS_LANE);
+    let key = keys.next().unwrap();
+    retry(&mut world, key, 0).unwrap();
+    lose_and_overrule(&mut world);
+    assert_a_retry_appends_nothing(&mut world, key);
+    world.run_for(70 * SECOND);
+    retry(&mut world, keys.next().unwrap(), 0).unwrap();
+}
+
+/// BUG-3302. The key's own lane loses nothing.
+#[test]
+fn a_retry_is_given_no_stamp_for_an_entry_that_an_overrule_has_lost() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let mut keys = undated_keys(&world, Lane(0));
+    let [lost, later] = [(); 2].map(|()| keys.next().unwrap());
+    retry(&mut world, lost, 1).unwrap();
+    lose_and_overrule(&mut world);
+    assert!(retry(&mut world, lost, 1).unwrap_err().to_string().contains("too old"));
+    let stamp = retry(&mut world, later, 1).unwrap();
+    assert_eq!(retry(&mut world, later, 1), Ok(stamp));
 }

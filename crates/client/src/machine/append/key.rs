@@ -116,9 +116,13 @@ impl AppendKey {
             Some(made) if made.origin != local => Err(Refused::ForeignKey),
             Some(made) if made.token.is_some_and(|it| it != token) => Err(Refused::OtherTokensKey),
             Some(Made { token: None, since, .. }) => {
-                check_mark(self.hash, token).map(|()| Key { hash: self.hash, since })
+                check_mark(self.hash, token).map(|()| Key { hash: self.hash, since, is_undated: false })
             }
-            made => Ok(Key { hash: self.hash, since: made.map_or(UNDATED, |it| it.since) }),
+            made => Ok(Key {
+                hash: self.hash,
+                since: made.map_or(UNDATED, |it| it.since),
+                is_undated: made.is_none(),
+            }),
         }
     }
 }

@@ -111,7 +111,9 @@ impl Planner {
             placement.confirm(tips.max().unwrap_or(Generation(0)));
             let is_overruled =
                 overruled.contains(&lane) && !placement.overruled && self.is_waiting(&view, &map, &placement);
-            placement.overruled |= is_overruled;
+            if is_overruled {
+                (placement.overruled, placement.last_overruled) = (true, placement.generation());
+            }
             // Other regions admit an epoch only once every lane shows it to be of the same history.
             let is_inherited = ControllerEpoch::of(placement.generation()) != map.version.controller_epoch;
             if let Some(members) =

@@ -157,7 +157,8 @@ impl Head {
                     Body::Batch(_) | Body::Run(..) | Body::Keyed(..) | Body::Claim(..) => {
                         self.builder.on_commit(pending.reply_to().on_commit(receipt))
                     }
-                    Body::Atomic { .. } => {
+                    Body::Atomic { ref shards, .. } => {
+                        let receipt = super::lost_keys::unless_lost(ctx, &mut self.builder, shards, receipt);
                         self.coordinator.answer_retry(ctx, &mut self.builder, &pending, receipt)
                     }
                 }

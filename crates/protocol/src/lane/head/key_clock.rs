@@ -40,7 +40,7 @@ impl KeyClock {
     pub fn tick(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, has_room: bool) {
         let step = (ctx.now - std::mem::replace(&mut self.ticked, ctx.now)).min(MAX_KEY_CLOCK_STEP);
         let keys = &builder.state.keys;
-        if keys.len() == 0 {
+        if keys.len() == 0 && keys.lost_at_ms.is_none() {
             return;
         }
         self.unlogged += step;
@@ -48,7 +48,8 @@ impl KeyClock {
         let is_old =
             aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(&ctx.setup.tuning) / RUN_FRACTION;
         let freeze = keys.recent_len() >= MAX_RUN_KEYS || (keys.recent_len() > 0 && is_old);
-        let expires = keys.oldest_run_ms().is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
+        let expires =
+            keys.oldest_run_ms().into_iter().chain(keys.lost_at_ms).any(|ms| ms < aging.expire_before_ms);
         if (freeze || expires) && has_room && aging.clock_ms > keys.clock_ms() {
             self.log(ctx, builder, Aging { freeze, ..aging });
         }

@@ -2,11 +2,15 @@
 //!
 //! Such an entry is stamped above its key's date, and so is its lane's clock. So every key up to the newest clock of any
 //! lane counts as forgotten, and a retry under one is "too old". A lane that is down shows no clock, so unknown keys wait
-//! until all lanes serve.
+//! until all lanes serve. An undated key has no date to go by, so every unknown one is too old for a window.
+//!
+//! The lane may also have lost entries whose keys live on in other lanes. Those learn of the overrule from the map.
+
+use sennit_wire::{Receipt, Shard};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::RecordBuilder;
-use crate::state::Change;
+use crate::state::{Change, Overrule};
 
 /// Ends the doubt that an overrule began, once it can. Returns whether it did.
 pub(super) fn forget_if_known(ctx: &NodeContext, builder: &mut RecordBuilder) -> bool {
@@ -19,4 +23,29 @@ pub(super) fn forget_if_known(ctx: &NodeContext, builder: &mut RecordBuilder) ->
     let newest = clocks.max().unwrap_or_default();
     builder.change(ctx, Change::ForgetKeys(newest));
     true
+}
+
+/// Records how far this lane had got when it heard that another was overruled.
+pub(super) fn log_overrules(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    for (lane, placement) in ctx.map.placements() {
+        let logged = builder.state.keys.overrules.get(&lane).copied().unwrap_or_default();
+        if placement.last_overruled > logged.generation && lane != builder.stream.lane {
+            let overrule = Overrule { generation: placement.last_overruled, through: builder.clock.newest() };
+            builder.change(ctx, Change::OtherLaneOverruled(lane, overrule));
+        }
+    }
+}
+
+/// What a retry is told. A stamp says that the entry is on all of its shards, which an overrule may have made false.
+pub(super) fn unless_lost(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    shards: &[Shard],
+    receipt: Receipt,
+) -> Receipt {
+    let Receipt::Stamped(stamp) = receipt else { return receipt };
+    log_overrules(ctx, builder);
+    let mut overrules =
+        shards.iter().filter_map(|it| builder.state.keys.overrules.get(&ctx.setup.layout.lane_of(*it)));
+    if overrules.any(|it| stamp <= it.through) { Receipt::TooOld } else { receipt }
 }

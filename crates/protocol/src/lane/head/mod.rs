@@ -116,6 +116,7 @@ impl Head {
         if placement.overruled {
             builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
             builder.change(ctx, Change::DoubtKeys);
+            builder.change(ctx, Change::DoubtUndatedKeys);
             lost_keys::forget_if_known(ctx, &mut builder);
         }
         if placement.overruled && is_epoch_lane {
@@ -514,6 +515,9 @@ impl Head {
         self.builder.state.keys.share_bodies(&log.state.keys);
         let has_room = self.pipeline.is_active(ctx) && !self.pipeline.is_at_hard_limit();
         self.key_clock.tick(ctx, &mut self.builder, has_room);
+        if has_room {
+            lost_keys::log_overrules(ctx, &mut self.builder);
+        }
         let has_ended_doubt = has_room && lost_keys::forget_if_known(ctx, &mut self.builder);
         if has_ended_doubt || (was_lacking && self.builder.state.keys.missing_runs().next().is_none()) {
             self.wait_queue.wake(BlockedOn::Lane);

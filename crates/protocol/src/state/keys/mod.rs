@@ -18,7 +18,10 @@ use std::fmt;
 
 use bytes::Bytes;
 use ring::digest::{Context, SHA256};
-use sennit_wire::{Append, Body, Decoder, Encoder, Malformed, Principal, Shards, Stamp, Tag, Wire, checksum};
+use sennit_wire::{
+    Append, Body, Decoder, Encoder, Generation, Lane, Malformed, Principal, Shards, Stamp, Tag, Wire,
+    checksum,
+};
 
 /// A principal may hold this many times the capacity that is still free (the dynamic thresholds of
 /// Choudhury and Hahne, 1998). Alone it can take four fifths, and whoever comes next finds room.
@@ -168,6 +171,19 @@ pub(crate) struct KeyTable {
     counts: Counts,
     /// The newest stamp of any key that has expired.
     expired_through: Stamp,
+    /// The key clock when the lane was overruled, until all keys that it may have lost would have expired.
+    #[wire(since = 7)]
+    pub lost_at_ms: Option<u64>,
+    /// The last overrule of each other lane.
+    #[wire(since = 7)]
+    pub overrules: BTreeMap<Lane, Overrule>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Wire)]
+pub(crate) struct Overrule {
+    pub generation: Generation,
+    /// That lane may have lost any entry that this one had stamped by then.
+    pub through: Stamp,
 }
 
 impl KeyTable {
@@ -225,6 +241,7 @@ impl KeyTable {
     }
 
     pub fn age(&mut self, aging: Aging) {
+        self.lost_at_ms.take_if(|at_ms| *at_ms < aging.expire_before_ms);
         self.clock_ms = aging.clock_ms;
         if aging.freeze {
             let (rows, counts) = (std::mem::take(&mut self.recent), std::mem::take(&mut self.recent_counts));

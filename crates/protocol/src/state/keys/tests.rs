@@ -12,7 +12,7 @@ fn stamp(tick: u64) -> Stamp {
 
 fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]) -> KeyClaim {
     let id = AppendId { writer: WriterId { key: 0, incarnation: 0 }, sequence: Sequence::Atomics, serial: 0 };
-    let key = Some(Key { hash: (key, 0), since: Stamp::ZERO });
+    let key = Some(Key { hash: (key, 0), since: Stamp::ZERO, is_undated: false });
     let body = Body::Atomic {
         shards: shards.iter().map(Shard::from).collect(),
         key,
