@@ -115,8 +115,10 @@ impl Retirement {
         } else if survey.survivors_views().any(|it| it.retired) {
             return finish(Retired::Earlier);
         }
-        if survey.admitted_by_all() != self.progress.0 && survey.is_retiring(self.region) {
-            self.progress = (survey.admitted_by_all(), elapsed);
+        let drainable = survey.without_obstacles();
+        let admitted = drainable.as_ref().unwrap_or(&survey).admitted_by_all();
+        if admitted != self.progress.0 && survey.is_retiring(self.region) {
+            self.progress = (admitted, elapsed);
         }
         let is_overdue = elapsed - self.progress.1 >= self.timeout;
         match (survey.obstacle(), self.loss) {
@@ -125,6 +127,14 @@ impl Retirement {
             (None, _) if !is_overdue => Ok(Step::Wait),
             (None, Loss::Refuse) => Err(RetireError::Undrained { region }),
             (Some(obstacle), Loss::Refuse) => Err(obstacle),
+            // Those that it can reach will pass its entries on to the rest.
+            (_, Loss::Accept)
+                if !is_overdue
+                    && survey.is_retiring(self.region)
+                    && drainable.is_some_and(|it| !it.is_drained()) =>
+            {
+                Ok(Step::Wait)
+            }
             (_, Loss::Accept) if !survey.may_take_appends() => {
                 finish(Retired::WithLoss { since: survey.copied_until() })
             }
@@ -202,6 +212,14 @@ impl<'a> Survey<'a> {
                 .find(is_cut_off)
                 .map(|survivor| RetireError::CutOff { region: name(self.region), survivor: name(survivor) })
         }
+    }
+
+    /// The same, with only the survivors to which the region can be drained, if there are any.
+    fn without_obstacles(&self) -> Option<Self> {
+        let with = |survivors| Self { survivors, ..*self };
+        let survivors =
+            Vec::from_iter(self.survivors.iter().copied().filter(|it| with(vec![*it]).obstacle().is_none()));
+        (!survivors.is_empty()).then(|| with(survivors))
     }
 
     fn can_be_stopped(&self) -> bool {

@@ -234,3 +234,19 @@ fn a_drain_waits_for_the_last_entries_of_a_region_that_was_lost_before() {
     assert_eq!(retire(&mut world, FAR, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
     assert_the_survivors_have_what_was_acknowledged(&mut world, &[last]);
 }
+
+/// BUG-3281.
+#[test]
+fn accepting_a_loss_still_drains_a_region_to_the_survivors_that_answer() {
+    let mut world = World::healthy(Shape::plain(3));
+    world.nodes_of(CENTRAL).into_iter().for_each(|node| world.crash(node));
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.origin == FAR));
+    let last = append(&mut world, FAR).unwrap();
+    let outcome = retire(&mut world, FAR, Loss::Accept, |world, round| {
+        if round == 1000 {
+            world.clear_filter();
+        }
+    });
+    assert!(matches!(outcome, Ok(Retired::WithLoss { .. })), "{outcome:?}");
+    assert_eq!(world.replay(EAST, &[0]), [last]);
+}
