@@ -36,6 +36,7 @@ def case(folder):
     if is_silent(cluster) and cluster.run("append", "--shard", 0, "x", token=leaked).returncode == 0:
         faults.append("`status` is healthy, while every node ignores its tokens.toml and takes a revoked token")
     tokens.write_text(whole)
+    cluster.install(*cluster.nodes())
 
     cluster.must("certificate", "new-authority")
     cluster.roll(cluster.nodes()[: 3 if CONTROL else 2])
