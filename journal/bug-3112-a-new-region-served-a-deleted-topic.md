@@ -16,6 +16,7 @@ until it has read each of those regions' logs up to an admission of its own firs
 | Wait until the topics have been logged again | That happens at the first restart of a roll, and a topic can be deleted between then and the founding. |
 
 **Cost.** A new region has no topics, groups or named writers until it has copied its backlog, or while an older region is out of reach and not retired. Format 7 gains `elders` in the map, and `has_joined` in the catalogue.
+With `found --yes`, a silent region that is listed earlier counts as older, even if it was never built. The command says so.
 A region that 0.5.0 founded is taken to have joined, so let it catch up before an upgrade.
 
 **Test.** `joining::a_new_region_serves_no_topic_until_it_knows_what_the_old_one_knew`, and mutant 3112.

@@ -383,6 +383,13 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
                 };
                 client.order(order).await?;
                 eprintln!("{} is founded", client.region_name(client.origin()));
+                let is_awaited = |it: &&Client| elders_of(client.origin()) & 1 << it.origin().0 != 0 && !is_retired(it);
+                for elder in clients.iter().filter(is_awaited).filter(|it| answers(it).next().is_none()) {
+                    eprintln!(
+                        "it serves no topics, groups or named writers until {} has caught it up or is retired, since that region may already have some",
+                        client.region_name(elder.origin())
+                    );
+                }
                 let give = |present: &mut RegionSettings| {
                     if present.revision == 0 {
                         *present = first.clone();
