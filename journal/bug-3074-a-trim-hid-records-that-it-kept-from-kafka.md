@@ -16,6 +16,8 @@ It takes a partition that several regions wrote at once. A consumer's offset the
 **Fix.** A trim hides all that its bookmark covers, but erases only as far as the first entry that it keeps in this region's order. The client finds that place, and the lane commits a *hold* on the rest. Compaction leaves held entries,
 and a page has one tombstone for each, which counts can use. A partition now begins at its oldest record, and fetches pass over the gaps after that. A later trim, retention or the topic's deletion ends the hold.
 
+A commit before a gap has no bookmark, so another region resumes it at its lowest offset. At first its bookmark covered the gap, and an independent test showed that a moved group then skipped records that its new region still had.
+
 Numbering the kept records backwards from the last trimmed one would need no hold, and would reach the remaining cases. But it changes offsets that producers were given.
 
 **Cost.** Held entries take space until the entry before them goes: about a round trip's worth, or a split's. A trim takes a few more round trips, and a search for each shard in which it leaves gaps. It fails, and may be repeated, if counts are unavailable.

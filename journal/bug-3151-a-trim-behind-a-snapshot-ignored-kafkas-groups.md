@@ -1,6 +1,12 @@
 # BUG-3151: a trim behind a snapshot ignored Kafka's groups
 
-2027-01-09. Severity: critical. Status: fixed.
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** A trim behind a snapshot deletes a Kafka group's waiting records on a partition where the group has no commit, such as one that was empty, or that a raise added. A commit that was out of range, or before a trim's gap, counts as none.
+
+**How to avoid it.** Give the group a commit on every partition, and again after a raise.
 
 **How it showed.** A review of the manual's caveats found it. Such a trim stopped at native groups, but deleted records that a Kafka group had yet to commit.
 

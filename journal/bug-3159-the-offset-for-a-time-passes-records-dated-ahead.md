@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Kafka's offset for a time passes a record with that timestamp or a later one, if that and the next 1,000 records were logged before the time, and none of those has such a timestamp.
+**What happens.** Kafka's offset for a time passes a record with that timestamp or a later one, if that and the next 1,000 records were logged before the time, and none of those has such a timestamp. It can pass a nearer one if those records take over 4 MiB.
 
 **How to avoid it.** Keep producers' clocks right, or ask for a time that is earlier by as much as they can be ahead.
 
@@ -16,6 +16,6 @@
 
 To be exact it would have to read the partition from its beginning, the bucket included, or the store would have to index producers' timestamps. Neither was built.
 
-**Cost.** A lookup reads at least 1,000 records, where it read one.
+**Cost.** A lookup reads 1,000 records or 4 MiB, where it read one.
 
 **Test.** `test_a_time_finds_a_record_that_its_producer_dated_ahead`, whose second case is expected to fail.

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use sennit::Client;
 use tokio::time::timeout;
@@ -25,10 +25,14 @@ impl Contact {
         if self.confirmed_at.lock().is_some_and(|at| began_at - at < CHECK_INTERVAL) {
             return Ok(());
         }
-        timeout(CHECK_TIMEOUT, client.barrier())
-            .await
-            .context("this broker is out of touch with its region")??;
-        *self.confirmed_at.lock() = Some(began_at);
+        let has_answered = matches!(timeout(CHECK_TIMEOUT, client.barrier()).await, Ok(Ok(_)));
+        // If it still reaches most nodes, the lanes are down for every broker, and it serves what it can.
+        let nodes = client.cluster().region(client.origin()).map_or(0, |region| region.nodes.len());
+        ensure!(
+            has_answered || client.topology().nodes().len() > nodes / 2,
+            "this broker is out of touch with its region"
+        );
+        *self.confirmed_at.lock() = Some(if has_answered { began_at } else { Instant::now() });
         Ok(())
     }
 }

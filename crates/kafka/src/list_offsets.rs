@@ -25,6 +25,8 @@ const EARLIEST: i64 = -2;
 const MAX_ATTEMPTS: usize = 8;
 /// How many records before its answer must be older than a time, for the search to end.
 const LOOK_BACK: u64 = 1000;
+/// It also ends where records are so large that a step would read more than this.
+const MAX_STEP_BYTES: usize = 4 << 20;
 const CONCURRENT_LOOKUPS: usize = 1024;
 /// Each search for a time holds what a reader fetches ahead.
 const CONCURRENT_SEARCHES: usize = 32;
@@ -142,10 +144,14 @@ async fn first_dated(
     ms: i64,
 ) -> Result<Option<Entry>, ReadError> {
     let (mut reader, _) = read_from(session, source, source.base + from, Until::End).await?;
-    while let Some(entry) = reader.next().await.transpose()?.filter(|entry| Some(entry.stamp) != before) {
+    let mut bytes = 0;
+    while bytes < MAX_STEP_BYTES
+        && let Some(entry) = reader.next().await.transpose()?.filter(|entry| Some(entry.stamp) != before)
+    {
         if timestamp_ms(&entry) >= ms {
             return Ok(Some(entry));
         }
+        bytes += entry.bytes();
     }
     Ok(None)
 }

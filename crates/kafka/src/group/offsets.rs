@@ -122,15 +122,12 @@ async fn prepare(
     Ok(Commit { offset, metadata: metadata.into(), bookmark: bookmark.map(|it| it.to_bytes()) })
 }
 
-/// None if it is out of range, which Kafka allows. A merged topic's offset can be inside an atomic entry, which then comes again.
+/// None if it is out of range, which Kafka allows, or is before a gap, whose records another region may have.
+/// A merged topic's offset can be inside an atomic entry, which then comes again.
 async fn bookmark_at(client: &Client, source: &Source, offset: u64) -> Result<Option<Bookmark>, ReadError> {
     let Some(mut offset) = offset.checked_sub(source.base) else { return Ok(None) };
     for _ in 0..source.offsets_per_entry() {
-        let found = match source.is_merged() {
-            true => client.session().bookmark_at(source.sets(), offset).await,
-            false => client.session().resume_at(source.shards[0], offset).await.map(|(bookmark, _)| bookmark),
-        };
-        match found {
+        match client.session().bookmark_at(source.sets(), offset).await {
             Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => offset -= 1,
             Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
             outcome => return outcome.map(Some),
