@@ -13,3 +13,6 @@ Three other designs were rejected. Keeping the winner's places skips entries if 
 **The cost.** A commit of a group that did not start at the beginning is 9 bytes longer, and its plans carry the start. Each rival start adds two bookmarks to every plan, until a reset. Older plans and commits read as starting from the beginning, which is what they meant.
 
 **The test.** `a_group_that_two_regions_create_from_the_end_skips_and_repeats_nothing_since_the_earlier_start` and `resets_on_both_sides_of_a_split_skip_nothing_since_the_earlier_one`.
+
+**What the first fix missed.** An independent test of it found two more skips. A rival that started at a reader's bookmark claimed all that the reader had been given. And in a group that runs in every region, a region's row never learned of a lower start.
+Their tests are `a_rival_start_at_a_bookmark_hides_nothing_before_it` and `the_earlier_of_two_rival_resets_counts_in_every_region_that_a_group_runs_in`. Lag still counts a rival's entries until the group has come to them.

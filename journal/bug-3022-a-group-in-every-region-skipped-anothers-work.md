@@ -11,3 +11,6 @@
 **The cost.** Such a plan has a bookmark for each region, and one more. A region whose first member comes after retention has passed the move gets `Trimmed`, where it used to skip in silence.
 
 **The test.** `a_group_in_every_region_skips_nothing_that_only_another_region_has_done` and `an_entry_that_one_region_has_committed_can_be_skipped_in_the_others`.
+
+**What the first fix broke.** An independent test upgraded three regions in turn, and the second repeated what it had committed since the first was upgraded. An old plan covered those commits, and a stale row from the upgraded region replaced it.
+Plans now say which regions have stored their own rows, and old plans count for all others. The test is `an_old_plan_counts_for_each_region_until_that_has_stored_its_own_row`.

@@ -11,3 +11,5 @@
 **The cost.** Deleting a group whose members died without leaving takes 3 s. It fails while the home is out of reach, until the group is moved by force.
 
 **The test.** `a_live_group_is_not_deleted_for_a_slow_clock_or_from_beyond_a_split`.
+
+**What the first fix missed.** An independent test of it deleted a live group from a region whose copy of the log had expired in a split. With no plan left, the deletion now hears from every region. The test is `a_live_group_is_not_deleted_from_a_region_in_which_it_has_expired`.

@@ -8,6 +8,6 @@
 
 **The fix.** The catalogue lengthens a group's log whenever it logs either that or one of the group's topics, so a change in another region counts too. An expired group is listed, `status` warns of it, and a trim behind a snapshot of its topics fails. That needs [BUG-3031](bug-3031-an-expired-deletion-looked-like-an-idle-group.md)'s record of deletions.
 
-**The cost.** An abandoned group holds back such trims until it is deleted. A group whose deletion expired under an earlier release must be deleted once more. A log from before release 0.5 names no topics, so only a join lengthens it.
+**The cost.** An abandoned group holds back such trims until it is deleted. A group that an earlier release deleted counts as expired once that record has, even if that is after the upgrade, unless it is deleted once more. A log from before release 0.5 names no topics, so only a join lengthens it.
 
 **The test.** `a_topic_that_is_made_forever_keeps_its_groups_places_for_ever` and `a_trim_behind_a_snapshot_stops_at_a_group_whose_places_have_expired_until_that_is_deleted`.

@@ -7,8 +7,8 @@
 //!
 //! Merging is a union, so it can happen in any order. Every plan carries all of it, since a log is loaded from any region's plan.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry as Slot;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{Bookmark, MAX_ORIGINS, Origin, Shard, TopicId, Wire};
 
@@ -35,7 +35,9 @@ impl Stretch {
     }
 
     fn has(&self, entry: &Entry) -> bool {
-        self.start.home_of(entry).is_some_and(|home| !self.reached.is_before(entry.stamp, home))
+        let is_within =
+            |home| self.start.is_before(entry.stamp, home) && !self.reached.is_before(entry.stamp, home);
+        self.start.home_of(entry).is_some_and(is_within)
     }
 }
 
@@ -123,15 +125,19 @@ pub struct Progress {
     shared: Row,
     /// Empty unless the group runs in every region.
     own: BTreeMap<Origin, Row>,
+    /// The regions that have stored their own rows in a plan. Any other's row has all of `shared`, since a plan from before
+    /// format 7 does not say whose work its places were.
+    planners: BTreeSet<Origin>,
 }
 
 /// What a plan has of its group's progress, besides the places of its own region. A plan from before format 7 has the
-/// default, so its places count from the beginning, and for every region that has no row.
+/// default, so its places count from the beginning, and for every region that has yet to store a row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct StoredProgress {
     /// The start of those places. None is the beginning.
     start: Option<Framed>,
     others: Vec<StoredStretch>,
+    planners: BTreeSet<Origin>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -145,14 +151,24 @@ struct StoredStretch {
 impl StoredProgress {
     pub fn is_sound(&self) -> bool {
         self.others.len() <= (MAX_ORIGINS + 1) * (MAX_RIVALS + 1)
-            && self.others.iter().filter_map(|it| it.row).all(|it| usize::from(it.0) < MAX_ORIGINS)
+            && self
+                .others
+                .iter()
+                .filter_map(|it| it.row)
+                .chain(self.planners.iter().copied())
+                .all(|it| usize::from(it.0) < MAX_ORIGINS)
     }
 }
 
 impl Progress {
     /// That of a group which has just been created or reset.
     pub fn new(here: Origin, topics: Vec<TopicId>, start: &Bookmark) -> Self {
-        Self { here, shared: Row::new(Stretch::new(Places::new(topics, start), start)), own: BTreeMap::new() }
+        Self {
+            here,
+            shared: Row::new(Stretch::new(Places::new(topics, start), start)),
+            own: BTreeMap::new(),
+            planners: BTreeSet::new(),
+        }
     }
 
     /// What [`Self::store`] gave in the region `author`.
@@ -176,7 +192,7 @@ impl Progress {
         }
         let shared = rows.remove(&None).unwrap_or_else(|| rows[&authors].clone());
         let own = rows.into_iter().filter_map(|(region, row)| Some((region?, row))).collect();
-        Self { here, shared, own }
+        Self { here, shared, own, planners: stored.planners.clone() }
     }
 
     /// This region's places and all the rest, for a plan that gives the group this home.
@@ -187,7 +203,8 @@ impl Progress {
             None => self.share_rows(),
         }
         let start_of = |it: &Stretch| (it.id != StartId::BEGINNING).then(|| Framed(it.start.bookmark()));
-        let mut stored = StoredProgress { start: start_of(&self.row().main), others: Vec::new() };
+        let planners = self.planners.iter().copied().chain(authors).collect();
+        let mut stored = StoredProgress { start: start_of(&self.row().main), others: Vec::new(), planners };
         let own = self.own.iter().map(|(region, row)| (Some(*region), row));
         for (region, row) in own.chain([(None, &self.shared)]) {
             for stretch in row.stretches().skip(usize::from(region == authors)) {
@@ -229,16 +246,37 @@ impl Progress {
         } else {
             (mine, theirs)
         };
+        if mine.term == theirs.term && mine.home == theirs.home {
+            // A region's own word replaces what was assumed of it.
+            self.own.retain(|region, _| self.planners.contains(region) || !other.planners.contains(region));
+            other.own.retain(|region, _| other.planners.contains(region) || !self.planners.contains(region));
+            self.planners.extend(&other.planners);
+        }
         for (region, row) in other.own {
             merge_into(self.own.entry(region), row);
         }
         match (winner.home, loser.home) {
             // The former home worked on until it heard, and that work is only its own.
             (Home::EveryRegion, Home::Region(former)) => self.own_row(former).merge(other.shared),
-            (Home::EveryRegion, Home::EveryRegion) => self.shared.merge(other.shared),
+            (Home::EveryRegion, Home::EveryRegion) => {
+                self.shared.merge(other.shared);
+                self.spread_shared_row();
+            }
             (Home::Region(_), _) => {
                 self.shared.merge(other.shared);
                 self.share_rows();
+            }
+        }
+    }
+
+    /// Every region goes back to the lowest start, though only some count the work that was done from there.
+    fn spread_shared_row(&mut self) {
+        let lowest = &self.shared.main;
+        for (region, row) in &mut self.own {
+            if !self.planners.contains(region) {
+                row.merge(self.shared.clone());
+            } else if row.start() != lowest.id {
+                row.merge(Row::new(Stretch { reached: lowest.start.clone(), ..lowest.clone() }));
             }
         }
     }
@@ -249,6 +287,7 @@ impl Progress {
 
     /// With one home, what any region has done is done.
     fn share_rows(&mut self) {
+        self.planners.clear();
         for row in std::mem::take(&mut self.own).into_values() {
             self.shared.merge(row);
         }
@@ -259,5 +298,37 @@ fn merge_into<K: Ord>(slot: Slot<K, Row>, row: Row) {
     match slot {
         Slot::Vacant(slot) => _ = slot.insert(row),
         Slot::Occupied(known) => known.into_mut().merge(row),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{BookmarkPart, ClusterId, Epoch, Stamp};
+
+    use super::*;
+
+    /// East is upgraded first. Far's last plan in the old format covers what central committed meanwhile.
+    #[test]
+    fn an_old_plan_counts_for_each_region_until_that_has_stored_its_own_row() {
+        let ([east, central, far], topic) = ([0, 1, 2].map(Origin), TopicId(1));
+        let claim = Claim::first(east).forced(Home::EveryRegion);
+        let place = |epoch| {
+            let mut part = BookmarkPart::default().on(vec![topic.shard_range()]);
+            part.delivered[east] = Stamp::end_of(Epoch(epoch));
+            Bookmark::new(ClusterId(1), part)
+        };
+        let load = |here, author, (places, stored)| {
+            Progress::load(here, vec![topic], (author, claim.home), &places, &stored)
+        };
+        let old = |here, author, epoch| load(here, author, (place(epoch), StoredProgress::default()));
+        let upgraded = load(central, east, old(east, central, 5).store(claim.home));
+        let mut plans = [old(central, east, 4), old(central, far, 9), upgraded];
+        for _ in 0..plans.len() {
+            plans.rotate_left(1);
+            let mut merged = plans[0].clone();
+            plans[1..].iter().for_each(|plan| merged.merge(claim, plan.clone(), claim));
+            let reached = [east, central, far].map(|region| merged.row_of(region).places().bookmark());
+            assert_eq!(reached, [5, 9, 9].map(place));
+        }
     }
 }

@@ -203,9 +203,6 @@ impl Loaded {
 
     /// Watches the log for as long as a member may be silent. No record's time counts, since clocks may differ.
     async fn has_live_member(&mut self) -> Result<bool, GroupError> {
-        if self.log.state.is_none() {
-            return Ok(false);
-        }
         self.catch_up().await?;
         let may_have_members =
             |state: &GroupState| state.is_attended || state.terms.claim.home == Home::EveryRegion;
@@ -221,10 +218,11 @@ impl Loaded {
         Ok(false)
     }
 
-    /// Reads all that the group's home has logged so far. Returns whether that had any activity.
+    /// Reads all that the group's home has logged so far. If no plan is left, any region may be that. Returns whether it
+    /// read any activity.
     async fn catch_up(&mut self) -> Result<bool, GroupError> {
         let client = self.session.client().clone();
-        let is_home = |region| self.log.state.iter().any(|it| it.terms.claim.other_home(region).is_none());
+        let is_home = |region| self.log.state.iter().all(|it| it.terms.claim.other_home(region).is_none());
         let homes = Vec::from_iter(client.origins().filter(|it| *it != client.origin() && is_home(*it)));
         if !homes.is_empty() {
             self.hear_from(&homes, Duration::ZERO).await?;

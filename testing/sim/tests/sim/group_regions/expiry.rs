@@ -102,3 +102,17 @@ fn a_standbys_late_plan_does_not_make_the_homes_places_seem_expired() {
     shop.wait(5);
     assert_eq!(shop.describe(EAST).lag_entries, 0);
 }
+
+/// BUG-3028.
+#[test]
+fn a_live_group_is_not_deleted_from_a_region_in_which_it_has_expired() {
+    let mut shop = open_with_retention(2);
+    shop.hire(EAST);
+    shop.wait(2);
+    shop.world.isolate(EAST);
+    shop.wait(LONGER_THAN_RETENTION);
+    shop.run(WEST, async |client| {
+        assert_eq!(client.describe_group("pay").await, Err(GroupError::Expired));
+        assert!(matches!(client.delete_group("pay").await, Err(GroupError::Elsewhere { .. })));
+    });
+}

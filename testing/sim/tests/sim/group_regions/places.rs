@@ -111,3 +111,41 @@ fn lag_and_trims_go_by_each_living_regions_own_place_in_a_group_that_runs_in_all
     shop.wait(2);
     assert_eq!(shop.trim_behind_a_snapshot(EAST).unwrap(), [""; 0]);
 }
+
+/// BUG-3021. What a bookmark's reader was given is no work of the group's.
+#[test]
+fn a_rival_start_at_a_bookmark_hides_nothing_before_it() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(2);
+    shop.world.isolate(EAST);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.run(WEST, async |client| {
+        let orders = client.topic("orders").await.unwrap();
+        let mut reader = client.session().read([&orders], Start::Beginning, Until::End).await.unwrap();
+        while reader.next().await.transpose().unwrap().is_some() {}
+        join_from(&client, Start::Bookmark(reader.bookmark())).await.leave().await;
+    });
+    shop.world.mend_all();
+    shop.wait(3);
+    shop.hire(EAST);
+    shop.wait(3);
+    assert_eq!(shop.counts_of_payments(), [1; 4]);
+}
+
+/// BUG-3021.
+#[test]
+fn the_earlier_of_two_rival_resets_counts_in_every_region_that_a_group_runs_in() {
+    let mut shop = Shop::open(2, 1);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.trade(2);
+    shop.world.isolate(EAST);
+    for (region, start) in [(WEST, Start::End), (EAST, Start::Beginning)] {
+        shop.run(region, async |client| client.reset_group("pay", start).await.unwrap());
+        shop.hire(region);
+    }
+    shop.wait(2);
+    shop.world.mend_all();
+    shop.wait(5);
+    assert_eq!(shop.counts_of_payments(), [2; 4]);
+}
