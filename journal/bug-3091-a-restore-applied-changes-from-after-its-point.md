@@ -25,6 +25,9 @@ The head writes new steps to the bucket's `cutoffs` folder before each manifest,
 Steps are numbered, so a restore notices a lost file. It then refuses unless the loss is accepted, and so it does if a later, shorter retention has taken whole records.
 A backup of 0.5.0 or earlier has no steps. It is restored as before, and `restore` says what it cannot vouch for.
 
+**What the first fix missed.** An independent test of it found two faults. The epoch lane deleted its steps by its own trim, which waits for no topic, so a short retention took files that a restore needed. It now keeps them for as long as
+any topic keeps entries. And a trim that put a hold on entries left no step, so a restore kept it. The tests are `a_short_retention_takes_nothing_that_a_restore_needs_for_a_kept_topic` and `a_trim_with_a_hold_leaves_a_step_too`.
+
 **Rejected.** A whole catalogue in the bucket at each change costs more, and still has only the moments at which a manifest happened to be written, which was BUG-3095.
 Holding a shorter retention back until the backup has passed it would take away the cure for a full disk or bucket.
 
@@ -32,5 +35,6 @@ Holding a shorter retention back until the backup has passed it would take away 
 A lane holds up to 256 stamps' worth of steps without a bucket, and 262,144 while its bucket fails.
 
 **What it leaves.** A region obeys another's deletion when it reads it, which in a long heal can be before it has admitted the entries that preceded it. A restore from that region's bucket gives the same state.
+A hold that was ended after the cut is not put back.
 
 **The tests.** `restored_point.rs`, above all `a_restore_undoes_every_later_change_of_a_topic`. Mutant 3091.

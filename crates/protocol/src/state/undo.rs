@@ -123,8 +123,9 @@ impl Undo {
 
     fn of_retention(state: &LaneState, change: &RetentionChange) -> Option<Self> {
         match change {
-            RetentionChange::Cutoffs(origin, change) => {
-                let live = change.shards.iter().filter(|(shard, _)| !state.shard_counts.is_deleted(*shard));
+            RetentionChange::Cutoffs(origin, Cutoffs { shards, .. })
+            | RetentionChange::HeldCutoffs(origin, shards) => {
+                let live = shards.iter().filter(|(shard, _)| !state.shard_counts.is_deleted(*shard));
                 let before = |shard| state.retention.cutoffs.get(origin)?.shards.get(shard);
                 let shards =
                     Vec::from_iter(live.map(|(shard, _)| (shard, before(shard).unwrap_or_default())));
@@ -205,5 +206,22 @@ impl LaneState {
                 self.undo.shortened_in = epoch;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trim_with_a_hold_leaves_a_step_too() {
+        let (origin, shard) = (Origin(0), Shard(1));
+        let trim = |epoch| {
+            RetentionChange::HeldCutoffs(origin, [(shard, Stamp::end_of(Epoch(epoch)))].into_iter().collect())
+        };
+        let mut state = LaneState::default();
+        state.retention.apply(trim(1));
+        let step = Undo::of(&state, &Change::Retention(Box::new(trim(2))));
+        assert!(matches!(step, Some(Undo::Trim(_, before)) if before == [(shard, Stamp::end_of(Epoch(1)))]));
     }
 }

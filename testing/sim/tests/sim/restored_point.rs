@@ -229,6 +229,25 @@ fn a_restore_keeps_the_order_of_a_region_that_only_reads() {
     assert_eq!([EAST, WEST, FAR].map(|region| topics(&mut it, region)), before);
 }
 
+/// The epoch lane expires beyond the cut, which lane 0 holds back.
+#[test]
+fn a_short_retention_takes_nothing_that_a_restore_needs_for_a_kept_topic() {
+    let mut it = start(1);
+    it.world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+    ["orders", "ledger"].into_iter().for_each(|name| create(&mut it, name, Retain::Forever));
+    let before = topics(&mut it, EAST);
+    fix_the_cut(&mut it, Lane(0));
+    it.run_in(EAST, async |session| session.client().delete_topic("orders").await.unwrap());
+    for name in ["first", "second", "third"] {
+        it.world.run_for(4 * SECOND);
+        create(&mut it, name, Retain::Forever);
+    }
+    it.world.run_for(4 * SECOND);
+    it.world.rehearse_restore(EAST).unwrap();
+    it.restore(EAST);
+    assert_eq!(topics(&mut it, EAST), before);
+}
+
 /// BUG-3097.
 #[test]
 fn a_bucket_that_has_everything_has_a_retirement() {

@@ -26,7 +26,7 @@ use super::witness::{Poll, PollResult};
 use super::{CutoffsFile, LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::{Log, RecordBuilder};
-use crate::messages::{ArchiveMessage, Sighting, UploadProgress, UploadRequest};
+use crate::messages::{ArchiveMessage, Sighting, TopicHorizons, UploadProgress, UploadRequest};
 use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState, RegionUuids, UndoChange, UndoMark};
 use crate::timeouts::{
     MANIFEST_REWRITE_INTERVAL, MAX_BACKUP_LAG, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
@@ -481,6 +481,14 @@ pub(super) fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
         && RangeMap::may_change_bucket(ctx)
 }
 
+/// The last epoch that has expired for every topic. The epoch lane's own trim does not wait for topics, but a restore to an
+/// earlier cut needs its undo log.
+fn expired_everywhere(ctx: &NodeContext, log: &Log) -> Epoch {
+    let trimmed = ctx.store.trim(ctx.local(log.lane)).through.closed;
+    let topics = TopicHorizons::for_each_lane(ctx, &log.state).and_then(|mut lanes| lanes.pop());
+    topics.map_or(trimmed, |topics| trimmed.min(topics.lowest[ctx.setup.origin].epoch()))
+}
+
 /// O8: whether no other history can write a manifest any more.
 fn has_claimed_every_lane(ctx: &NodeContext) -> bool {
     ctx.setup.layout.all_lanes().all(|lane| ctx.known.ranges.verdicts.claimed.contains(&lane))
@@ -625,7 +633,7 @@ impl Publisher {
                 let epoch = undo_end.newest.max(log.state.retention.undated_trim);
                 (epoch, file.to_versioned_rope(ctx.store.version()))
             }),
-            expired: ctx.store.trim(ctx.local(lane)).through.closed,
+            expired: expired_everywhere(ctx, log),
             trimmed: news,
             ends_knock,
             records_original: lane == ctx.setup.layout.epoch_lane(),

@@ -310,7 +310,8 @@ impl Backup {
         let cut = self.cut(bucket)?;
         let rewound = rewind(bucket, self.folder, &mut self.manifests, &cut)?;
         if !self.accepts_loss {
-            if self.streams().any(|stream| self.trimmed(stream).newest_entry > cut[stream.origin]) {
+            let mut with_shards = self.streams().filter(|stream| stream.lane != self.layout().epoch_lane());
+            if with_shards.any(|stream| self.trimmed(stream).newest_entry > cut[stream.origin]) {
                 return Err(io::Error::other(format!("{NO_POINT}. {WAYS_ON} with what some lanes have")));
             }
             expect_whole(&rewound)?;
