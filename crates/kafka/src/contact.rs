@@ -26,10 +26,9 @@ impl Contact {
             return Ok(());
         }
         let has_answered = matches!(timeout(CHECK_TIMEOUT, client.barrier()).await, Ok(Ok(_)));
-        // If it still reaches most nodes, the lanes are down for every broker, and it serves what it can.
-        let nodes = client.cluster().region(client.origin()).map_or(0, |region| region.nodes.len());
+        // If it still reaches another node, the lanes are most likely down for every broker, and it serves what it can.
         ensure!(
-            has_answered || client.topology().nodes().len() > nodes / 2,
+            has_answered || client.topology().nodes().len() > 1,
             "this broker is out of touch with its region"
         );
         *self.confirmed_at.lock() = Some(if has_answered { began_at } else { Instant::now() });
