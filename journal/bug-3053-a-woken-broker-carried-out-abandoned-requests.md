@@ -16,7 +16,7 @@
 
 **Other ways.** A limit on a request's whole age would fail a large administrative request, and a producer that is only held back. Refusing without closing cannot tell when a busy connection's old requests have ended.
 
-**What an independent test of the fix found.** Any request from a caller in doubt ended its connection, so a request for metadata took the `acks=0` records behind it along. Only changes are refused now, and a second of silence ends a doubt.
+**What an independent test of the fix found.** Any request from a caller in doubt ended its connection, so a request for metadata took the `acks=0` records behind it along. Only changes are refused now, and a second of silence ends a doubt. A second test trimmed a later record with a request that had queued behind a slow read, so those count as steps too.
 
 **What is left.** An append that has passed the check belongs to the node's own client, which resends it for 10 s. To withdraw it, that client must take one caller's entry out of a shared batch, or stop resending after a stall. Neither is built. Two scripts in `testing/reproductions` show it.
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from wire import LATEST, METADATA, PRODUCE, Connection, batch, one_topic, text
 
-DELETE_TOPICS, DELETE_RECORDS, ALTER_CONFIGS = 20, 21, 44
+DELETE_TOPICS, DELETE_RECORDS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 20, 21, 32, 44
 SET = 0
 
 
@@ -48,6 +48,24 @@ def test_a_woken_broker_carries_out_no_old_request(own_cluster):
     cluster.wait_until_healthy()
     for topic in [deleted, trimmed, written]:
         assert [entry["data"] for entry in cluster.read(topic, "--from", "oldest")] == ["later"]
+
+
+def test_a_request_that_waited_behind_a_slow_one_is_not_carried_out(own_cluster):
+    """BUG-3053."""
+    cluster = own_cluster("--regions", "east", "--nodes", "4", "--lanes", "2")
+    topic, caller = cluster.create_topic(), Connection(cluster.brokers()["east-4"])
+    assert caller.list_offsets(topic, LATEST) == [(0, 0)]
+    cluster.run("fault", "isolate", "east-4")
+    caller.send(DESCRIBE_CONFIGS, 1, struct.pack(">ib", 1, 2) + text(topic) + struct.pack(">ib", -1, 0))
+    caller.send(DELETE_RECORDS, 0, one_topic(topic, [struct.pack(">iq", 0, LATEST)]) + struct.pack(">i", 4000))
+    time.sleep(4)
+    cluster.run("append", "--topic", topic, "later")
+    cluster.run("fault", "heal")
+    with suppress(struct.error, ConnectionError):
+        caller.receive()
+        caller.receive()
+    cluster.wait_until_healthy()
+    assert len(cluster.read(topic, "--from", "oldest")) == 1
 
 
 def test_a_compacted_topic_keeps_its_records_whatever_races_with_that_change(cluster):

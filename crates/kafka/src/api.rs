@@ -124,6 +124,10 @@ pub async fn begin(
         | ApiKey::DeleteGroups => group::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
+    // These wait by design, as a fetch does, and their callers know it.
+    if !matches!(request.key, ApiKey::JoinGroup | ApiKey::SyncGroup) {
+        caller.presence.end_request();
+    }
     Ok(ready(frame.and_then(|frame| request.charge_for(frame))).boxed_local())
 }
 

@@ -45,11 +45,17 @@ impl Presence {
 
     pub fn begin_request(&self, received_at: Instant, after_silence: Duration) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        if state.standing == Standing::Doubtful && after_silence >= BACKLOG_TIME {
+        let was_queued = received_at < state.step_began_at;
+        if state.standing == Standing::Doubtful && after_silence >= BACKLOG_TIME && !was_queued {
             state.standing = Standing::Waiting;
         }
         (state.received_at, state.step_began_at) = (received_at, now);
         self.end_step(state, now);
+    }
+
+    /// A request that only reads may be slow too, and has then held up those behind it.
+    pub fn end_request(&self) {
+        self.end_step(&mut self.state.lock(), Instant::now());
     }
 
     pub fn record_hang_up(&self) {
