@@ -26,7 +26,8 @@ def test():
     java(tool, "--bootstrap-server", sennit.bootstrap, "--describe", "--group", "billing", log=output).wait()
     print("step 2 shows:", open(output).read())
     assert {row.split()[5] for row in open(output) if row.startswith("billing")} == {"0"}
-    # Step 3. The producers are ready a moment before the consumers have joined.
+    java(tool, "--bootstrap-server", sennit.bootstrap, "--group", "billing", "--topic", "orders", "--reset-offsets", "--to-current", "--execute", log=output).wait()
+    # Step 4. The producers are ready a moment before the consumers have joined.
     new = {partition: [f"new-{partition}-{n}" for n in range(5)] for partition in (0, 1)}
     for partition, values in new.items():
         sennit.send("orders", values, partition)

@@ -1,0 +1,32 @@
+"""After an upgrade from the release at $OLD, the retry of a stored batch of over five runs never succeeds.
+
+With `control`, $SENNIT stores the batch too, so the restart is no upgrade.
+"""
+
+import gzip
+import os
+import subprocess
+
+import kafka_rig
+from kafka_rig import BINARY, CONTROL, Cluster, eventually, main
+from kafka_wire import Connection, batch
+
+
+def test():
+    kafka_rig.BINARY = BINARY if CONTROL else os.environ["OLD"]
+    cluster = Cluster(regions="east", nodes=1, lanes=2)
+    kafka, log = cluster.kafka(), f"{cluster.top}/again.log"
+    kafka.create("orders")
+    broker = Connection(kafka.bootstrap)
+    large = batch([bytes(700_000)] * 6, broker.new_producer(), 0, codec=1, compress=gzip.compress)
+    assert broker.produce("orders", large) == (0, 0)
+    cluster.close()
+    cluster.process = subprocess.Popen([BINARY, "dev", "--dir", cluster.dir], stdout=open(log, "w"), stderr=subprocess.STDOUT)
+    eventually(lambda: "Ready" in open(log).read())
+    broker = Connection(kafka.bootstrap)
+    answers = [broker.produce("orders", large) for _ in range(4)]
+    print("the retries' codes and offsets:", answers)
+    return all(code for code, _ in answers)
+
+
+main(test)
