@@ -7,7 +7,7 @@
 //!
 //! Lanes upload at their own pace, so their archives end at different epochs. The *cut* is the newest epoch of each
 //! origin such that every lane has closed it, and none links beyond the cut. An atomic entry has one stamp in all its
-//! lanes, so it is wholly on one side. Topics, retention and trims are [taken back](super::rewind) to the same cut.
+//! lanes, so it is wholly on one side. Topics, retention and trims are taken back to the same cut.
 //!
 //! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
 //! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
