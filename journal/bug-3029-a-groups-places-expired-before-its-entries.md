@@ -1,6 +1,12 @@
 # BUG-3029: a group's places expired on a topic that was made `forever`, and a trim then passed it
 
-2027-01-09. Severity: critical (lost entries). Status: **fixed**.
+2027-01-09. Severity: critical (lost entries). Status: **partly fixed**.
+
+**Kind.** Outages and stalls.
+
+**What happens.** A group that 0.5.0 deleted counts as expired once its deletion has, and then stops trims behind snapshots. `status` names it.
+
+**How to avoid it.** Delete it again.
 
 **How it showed.** An independent test of expiry found it on real processes. A topic was made `forever` under a running group. The member stopped for 30 s, and its places were gone. A trim behind a snapshot then deleted ten orders that it had yet to commit.
 
@@ -11,3 +17,5 @@
 **The cost.** An abandoned group holds back such trims until it is deleted. A group that an earlier release deleted counts as expired once that record has, even if that is after the upgrade, unless it is deleted once more. A log from before release 0.5 names no topics, so only a join lengthens it.
 
 **The test.** `a_topic_that_is_made_forever_keeps_its_groups_places_for_ever` and `a_trim_behind_a_snapshot_stops_at_a_group_whose_places_have_expired_until_that_is_deleted`.
+
+**What is left.** An independent test of the upgrade found that the catalogue never learns of an older deletion. The fix stays, since a refused trim is better than a loss. Its script is in `testing/reproductions`.
