@@ -297,27 +297,120 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2760](bug-2760-a-late-poll-grew-dearer.md) | medium | fixed | A poll that was four seconds behind grew dearer, and stayed behind |
 | [2761](bug-2761-many-new-tails-kept-dropping-out.md) | medium | fixed | Thousands of new cursors kept dropping out of their subscription |
 | [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | **open** | Readers of evicted entries starved each other on a slow bucket |
-| [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | **open** | A per-key group got effects before their causes |
+| [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | fixed | A per-key group got effects before their causes |
 | [3001](bug-3001-a-resumed-reader-skipped-entries-before-a-raise.md) | critical | fixed | A resumed reader skipped the entries before a raise |
 | [3002](bug-3002-was-committed-affirmed-lost-appends-after-a-raise.md) | critical | fixed | `was_committed` affirmed lost appends after a raise |
+| [3003](bug-3003-a-keys-bookmark-repeats-entries.md) | critical | **open** | A key's bookmark repeats entries |
 | [3004](bug-3004-a-python-snapshot-changed-a-states-types.md) | critical | fixed | A Python snapshot changed a state's types |
 | [3005](bug-3005-a-raise-stopped-a-writer-that-skips-numbers.md) | high | fixed | A raise stopped a named writer that passes over numbers |
+| [3006](bug-3006-a-raise-broke-appends-to-many-keys.md) | medium | **open** | A raise broke atomic appends to many keys |
+| [3007](bug-3007-a-shared-replica-times-out-one-call-at-a-time.md) | medium | **open** | A shared state machine times out one call at a time |
+| [3021](bug-3021-a-group-from-the-end-skipped-entries-after-a-split.md) | critical | fixed | A group that two regions created from the end skipped entries |
+| [3022](bug-3022-a-group-in-every-region-skipped-anothers-work.md) | critical | fixed | A group that runs in every region skipped what another region had committed |
+| [3023](bug-3023-a-trim-passed-a-group-in-every-region.md) | critical | fixed | A trim behind a snapshot passed a slow region of a group that runs in every region |
+| [3024](bug-3024-an-outage-ended-a-large-groups-members.md) | high | fixed | An outage ended a large group's members for good |
+| [3025](bug-3025-a-stored-commit-was-called-refused.md) | critical | fixed | The repeat of a stored commit was called refused |
+| [3026](bug-3026-an-http-member-left-while-its-commit-waited.md) | medium | fixed | An HTTP member was dropped as idle while its commit waited |
+| [3027](bug-3027-a-group-skipped-atomic-entries-that-were-kept.md) | critical | fixed | A group from the oldest entries skipped atomic ones that a topic still had |
+| [3028](bug-3028-a-live-group-was-deleted.md) | critical | fixed | `group delete` deleted a live group |
+| [3029](bug-3029-a-groups-places-expired-before-its-entries.md) | critical | **open** | A group's places expired on a topic that was made `forever`, and a trim then passed it |
+| [3030](bug-3030-a-standbys-region-lost-the-places.md) | critical | fixed | A standby's region lost the group's places while the home was away |
+| [3031](bug-3031-an-expired-deletion-looked-like-an-idle-group.md) | medium | fixed | A deleted group could not be created again once its deletion had expired |
 | [3041](bug-3041-append-stored-part-of-a-line.md) | critical | fixed | `append` stored part of a line, and dropped the rest of its input |
 | [3042](bug-3042-a-context-did-not-wait-for-its-topic.md) | critical | **open** | A request with a context did not wait for its topic |
+| [3043](bug-3043-a-node-that-was-cut-off-trusts-old-topics.md) | critical | **open** | A node that was cut off gives final answers about a topic's earlier form |
 | [3044](bug-3044-json-dropped-and-reordered-headers.md) | critical | fixed | JSON dropped and reordered headers |
 | [3045](bug-3045-an-empty-batch-ignored-its-key.md) | critical | fixed | An empty batch ignored its key |
-| [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | fixed | A woken broker carried out abandoned requests |
+| [3046](bug-3046-a-follower-with-links-exits-in-an-outage.md) | low | **open** | `read --follow --links` exits in an outage |
+| [3051](bug-3051-new-records-were-taken-for-repeats.md) | high | fixed | New records were taken for repeats, and never stored |
+| [3052](bug-3052-a-raise-lost-records-of-kafkajs.md) | high | fixed | A raise made kafkajs lose and double acknowledged records |
+| [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | **open** | A woken broker carried out abandoned requests |
 | [3054](bug-3054-racing-configs-emptied-a-compacted-topic.md) | critical | fixed | Racing changes of configs emptied a compacted topic |
+| [3056](bug-3056-a-failover-lost-records-of-kafkajs.md) | high | fixed | A failover lost records of kafkajs's successful sends |
+| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | fixed | A batch that librdkafka had renumbered was stored twice |
+| [3058](bug-3058-a-refused-batch-was-stored-in-part.md) | medium | fixed | A batch that was refused was stored in part |
+| [3059](bug-3059-a-lowered-limit-refused-stored-entries.md) | medium | fixed | After `max_entry_bytes` was lowered, the retry of a stored entry was refused |
+| [3060](bug-3060-rival-counts-refused-rightly-placed-keys.md) | medium | fixed | After regions gave a topic different counts, one refused rightly placed keys |
+| [3061](bug-3061-a-refused-record-hung-its-partition.md) | medium | fixed | After one refused record, aiokafka retried its next send for ever |
+| [3062](bug-3062-past-producers-shut-out-new-ones.md) | medium | fixed | Closed producers kept new ones out of a region, and nothing said why |
+| [3063](bug-3063-a-producer-that-may-not-read-got-no-offsets.md) | low | fixed | A Kafka producer that may not read got no offsets |
+| [3071](bug-3071-a-moved-group-skipped-records-once-consumed-ones-were-dropped.md) | critical | fixed | A Kafka group that moved skipped records, once those that it had consumed were dropped |
+| [3072](bug-3072-one-wrong-clock-erased-kafka-commits.md) | critical | fixed | One wrong clock erased Kafka groups' commits |
+| [3073](bug-3073-a-new-coordinator-knew-no-members.md) | critical | fixed | A Kafka group's new coordinator knew none of its members |
+| [3074](bug-3074-a-trim-hid-records-that-it-kept-from-kafka.md) | critical | **open** | A trim hid records that it kept from Kafka's consumers |
+| [3075](bug-3075-any-token-could-create-the-groups-topic.md) | critical | fixed | Any appending token could create `_kafka.groups` first |
+| [3076](bug-3076-static-members-kept-outdated-assignments.md) | critical | fixed | Static members that had restarted kept outdated assignments |
+| [3077](bug-3077-the-migration-guide-skipped-records.md) | critical | fixed | The migration guide skipped the next records of an empty partition |
+| [3078](bug-3078-a-fetch-gave-a-high-watermark-of-minus-one.md) | critical | fixed | A fetch succeeded with a high watermark of -1 |
+| [3079](bug-3079-an-isolated-broker-starved-its-consumers.md) | high | fixed | An isolated broker starved its consumers |
+| [3080](bug-3080-a-moved-kafka-group-repeats-committed-records.md) | critical | **open** | A moved Kafka group repeats committed records |
+| [3081](bug-3081-commits-of-deleted-topics-filled-a-group.md) | high | fixed | The commits of deleted topics filled a Kafka group's limit |
+| [3082](bug-3082-the-offset-for-a-time-failed-while-records-expired.md) | medium | fixed | The offset for a time was out of range while records expired |
+| [3083](bug-3083-an-odd-timestamp-changed-its-neighbours.md) | critical | fixed | One odd timestamp changed those of other producers' records |
+| [3084](bug-3084-deleted-records-were-still-fetched.md) | medium | fixed | Deleted records were still fetched |
+| [3091](bug-3091-a-restore-applied-changes-from-after-its-point.md) | critical | fixed | A restore applied an expiry or a deletion from after its point |
+| [3092](bug-3092-a-restore-from-a-standby-emptied-a-topic.md) | critical | fixed | A restore from a standby's bucket had a topic without its entries |
+| [3093](bug-3093-a-restore-reordered-a-reading-region.md) | critical | fixed | A restore reordered a region that only read |
+| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | fixed | `retain_bytes` counted an atomic or keyed entry several times |
+| [3095](bug-3095-a-restore-undid-trims-from-inside-its-point.md) | critical | fixed | A restore undid trims from inside its point |
+| [3096](bug-3096-a-restored-regions-topics-were-not-saved.md) | critical | fixed | The recipe for a restored region saved no topic's entries |
+| [3097](bug-3097-a-backup-lacked-a-retirement.md) | medium | fixed | `status` said that a bucket had everything while it lacked a retirement |
+| [3098](bug-3098-a-damaged-entry-condemned-its-whole-bundle.md) | critical | **open** | One damaged entry condemned its whole bundle |
 | [3099](bug-3099-a-repeated-retention-lost-to-a-shorter-one.md) | critical | fixed | A retention that was chosen again lost to a shorter one |
+| [3100](bug-3100-age-was-counted-while-a-region-was-paused.md) | critical | fixed | Entries aged while their region was paused |
 | [3111](bug-3111-a-new-region-forgot-who-owned-a-name.md) | critical | fixed | A region that replaced another denied a writer's committed numbers |
 | [3112](bug-3112-a-new-region-served-a-deleted-topic.md) | critical | fixed | A new region took appends for a topic that was deleted long ago |
+| [3113](bug-3113-a-lagging-region-repeated-a-retired-regions-group.md) | critical | fixed | A region that lagged repeated a retired region's group |
+| [3114](bug-3114-a-region-with-a-backlog-created-a-group-anew.md) | critical | fixed | A region with a backlog created an existing group anew |
 | [3115](bug-3115-a-new-region-made-a-stored-topic-lax.md) | high | fixed | A new region made a stored topic lax |
+| [3121](bug-3121-one-cut-link-stopped-a-region.md) | high | **open** | One cut link between two heads stopped readers and remote entries |
+| [3122](bug-3122-one-cut-link-prevented-a-new-controller.md) | high | fixed | One cut link kept a region down after a power cut |
 | [3131](bug-3131-one-kafka-request-exhausted-a-node.md) | high | fixed | One Kafka request exhausted a node's memory |
 | [3132](bug-3132-a-change-of-configs-hung-a-broker.md) | high | fixed | One change of configs hung a broker |
 | [3133](bug-3133-unread-kafka-answers-exhausted-a-node.md) | high | fixed | Unread Kafka answers exhausted a node's memory |
 | [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | **open** | Unread HTTP errors exhausted a node's memory |
 | [3135](bug-3135-a-revoked-token-changed-kafka-groups.md) | high | fixed | A revoked token still changed Kafka's groups |
+| [3136](bug-3136-a-refused-join-blocked-trims.md) | medium | fixed | A join that was refused blocked another token's trims |
+| [3141](bug-3141-lowering-replicas-shrank-no-lane.md) | medium | fixed | Lowering `replicas` shrank no lane |
+| [3142](bug-3142-status-was-healthy-without-a-region.md) | medium | fixed | `status` was healthy without asking a region |
+| [3143](bug-3143-status-hid-a-refused-file.md) | high | fixed | `status` was healthy while nodes refused new tokens or certificates |
+| [3144](bug-3144-a-forgotten-id-was-issued-again.md) | medium | **open** | A forgotten node's id was issued again, and two programs shared a version |
+| [3151](bug-3151-a-trim-behind-a-snapshot-ignored-kafkas-groups.md) | critical | **open** | A trim behind a snapshot ignored Kafka's groups |
+| [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | **open** | A batch and a single append can share an idempotency key |
+| [3153](bug-3153-a-retry-was-stored-again-after-a-restore.md) | medium | fixed | After a restore, a Kafka producer's retry was stored again |
+| [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | **open** | The offset for a time can pass a record that its producer dated ahead |
+| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | fixed | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
+| [3201](bug-3201-a-resent-record-stopped-its-producer.md) | medium | fixed | A record that was sent again on purpose stopped its producer |
+| [3281](bug-3281-accepting-a-loss-skipped-the-drain.md) | critical | fixed | `retire --accept-loss` skipped the drain if a survivor was silent |
+| [3300](bug-3300-a-new-key-was-too-old.md) | high | fixed | A new key was "too old" while a node was drained |
 | [3301](bug-3301-a-woken-node-appended-for-dead-http-callers.md) | critical | fixed | A woken node appended for HTTP callers that had gone |
+| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | fixed | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
+| [3303](bug-3303-a-reused-key-was-acknowledged-after-a-raise.md) | medium | fixed | In a raised topic, another entry under a used idempotency key was acknowledged |
+| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | fixed | An old disk served trimmed entries and a deleted topic |
+| [3305](bug-3305-a-dead-clients-append-landed-at-a-heal.md) | critical | fixed | A dead client's append landed whenever its link healed |
+| [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | **open** | A stopped lane blocks other lanes' readers |
+| [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | **open** | One append to a stopped lane stalled its client's appends to other lanes |
+| [3321](bug-3321-a-moved-connect-group-worked-in-both-regions.md) | critical | fixed | After a move, Connect's tasks ran in both regions for ever |
+| [3322](bug-3322-the-recipe-for-connect-shared-its-offsets.md) | critical | fixed | The recipe for Connect in each region lost source records |
+| [3323](bug-3323-a-backlog-stopped-franz-go-for-good.md) | medium | fixed | After a short outage, a franz-go producer never delivered again |
+| [3324](bug-3324-a-forced-move-rolls-back-streams-state.md) | critical | **open** | A forced move rolls back Streams' state |
+| [3325](bug-3325-a-moved-franz-go-group-worked-in-both-regions.md) | critical | fixed | After a move, a franz-go group consumed in both regions for ever |
+| [3326](bug-3326-kafkas-tools-saw-no-missing-replica.md) | low | fixed | `kafka-topics` saw no missing replica while a node was dead |
+| [3327](bug-3327-older-sarama-stored-no-commit.md) | critical | fixed | Sarama 1.38 stored no commit, and said nothing |
+| [3328](bug-3328-streams-could-not-name-its-group.md) | critical | fixed | `client.id=_group.NAME` did nothing in Streams |
+| [3329](bug-3329-racing-creations-both-succeeded.md) | medium | fixed | Two racing `CreateTopics` both succeeded, and one got the other's retention |
+| [3330](bug-3330-one-more-partition-stopped-a-migration.md) | low | fixed | Adding one partition in Kafka stopped a migration |
+| [3331](bug-3331-a-large-request-had-sound-batches-refused.md) | high | fixed | After an outage, sound batches of franz-go's were refused for good |
+| [3341](bug-3341-an-unreadable-object-was-never-lost.md) | high | fixed | An object that its server could not read was never found lost |
+| [3342](bug-3342-a-late-delete-took-a-restored-object.md) | critical | fixed | A late DELETE took an object that a restore had verified |
+| [3343](bug-3343-a-node-that-could-not-list-kept-its-lanes.md) | high | fixed | A node that could not list the bucket kept its lanes |
+| [3344](bug-3344-an-unsorted-listing-ended-early.md) | high | fixed | A listing of S3 ended early if it was unsorted, or had a folder's placeholder |
+| [3345](bug-3345-one-bad-copy-of-a-manifest-stopped-a-restore.md) | high | fixed | One unreadable copy of a manifest stopped every restore |
+| [3346](bug-3346-recent-entries-need-the-bucket.md) | medium | **open** | Some reads of recent entries need the bucket |
+| [3347](bug-3347-a-backups-lag-restarted-from-zero.md) | medium | fixed | A backup's lag started from zero when heads changed |
+| [3348](bug-3348-a-drain-gave-up-the-last-copy.md) | critical | fixed | A drain gave up the only copy of acknowledged entries |
+| [3349](bug-3349-one-lost-answer-stalls-the-backup.md) | medium | **open** | One lost answer stalls the backup for minutes |
+| [3351](bug-3351-a-restore-passed-a-lane-that-had-expired.md) | medium | fixed | A restore called a point consistent though one lane had expired beyond it |
 
 <!-- end -->
 
