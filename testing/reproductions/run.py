@@ -16,6 +16,14 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 900
 VERDICTS = {0: "fixed", 1: "open"}
+# Python exits with 1 for an exception, which must not count as the bug.
+CALL = """
+import os, runpy, sys
+sys.excepthook = lambda *failure: (sys.__excepthook__(*failure), os._exit(2))
+del sys.argv[0]
+sys.path[0] = os.path.dirname(sys.argv[0])
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
 # A script takes up to 200 ports from $PORT, and the same ones 1,000 and 2,000 higher.
 PORT_OFFSETS = [block + slot for block in range(0, 12_000, 3000) for slot in range(0, 1000, 200)]
 
@@ -37,7 +45,7 @@ def run_script(command: list[str], port: int) -> tuple[str, str]:
     """Returns its verdict and its output."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, tempfile.TemporaryFile() as log:
         environment = os.environ | {"PORT": str(port), "PYTHON": sys.executable, "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": folder}
-        words = [sys.executable, str(HERE / command[0]), *command[1:]]
+        words = [sys.executable, "-u", "-c", CALL, str(HERE / command[0]), *command[1:]]
         with subprocess.Popen(words, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True) as script:
             with suppress(subprocess.TimeoutExpired):
                 script.wait(LIMIT_S)
