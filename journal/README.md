@@ -325,3 +325,4 @@ Older entries use earlier words:
 | 470 | [The full load on separate machines](470-the-full-load-on-separate-machines.md) | A measurement |
 | 475 | [What the last review of 0.5.0 found](475-the-last-review-of-0.5.0.md) | A measurement |
 | 525 | [The last figures of version 0.5](525-the-last-figures-of-0.5.md) | A measurement |
+| 530 | [The first fixes after 0.5.0](530-the-first-fixes-after-0.5.0.md) | A measurement |

@@ -3,11 +3,34 @@
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) also has what was fixed.
 [The known issues](../docs/KNOWN_ISSUES.md) give the bugs in a user's words.
 
+## Since 0.5.0
+
+[Journal 530](530-the-first-fixes-after-0.5.0.md) says what was tested. Take these first, in this order:
+
+1. **Losses and wrong answers with a fix left to try:** BUG-3324, 3151, 3098, 3053, 3074, 3003, 3080, 3043, 3152, 3159 and 3042.
+2. **Outages:** the gateways' half of BUG-3121, then 2780, 3306, 3307, 3346 and 3349. What is left of BUG-3029 is a regression.
+3. **Limits in the manual that are bugs, with no number or test.** `UnknownContext` is called definite, though a duplicate may follow. A read from `oldest` can have holes after its first entry. A new region takes over one survivor's trim (BUG-2651). Promise 8 has three exceptions, a lane with a damaged last record waits to be overruled, and a restore refuses some bookmarks from inside its point (BUG-334).
+4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). Only `test_expiry.py` has been mended. Seed 91001258 failed by its own check, which waits a fixed 2 s after a stall that it never ends.
+
+Not built: random seeds that resume, rewind and restart clients amid raises and trims, that compare restores and new regions with a model, or that time lasting cuts. Nor is there a table of Kafka's codes against each client, a short run of every client in CI, or a sweep of the largest requests.
+
+These gaps in the fixes have no test:
+
+- A renumbered batch of over 2 MiB can still be stored twice from its middle, and so can one whose client answers the refusal with another epoch (BUG-3057). A true twin stops librdkafka if it has changed connections (BUG-3201).
+- A second cause of BUG-2781, in forced moves, is not ruled out. A native append that names a shard may carry any key. Producers learn of a raise only at their next refresh.
+- A restore does not put back a trim's hold that ended after its point. In a long heal it can keep a deletion without the entries before it. A kill just before an upgrade may hide the warning about old backups.
+- A prefix of a bucket that alone answers 503 or 403 may be called lost.
+- Lag counts a rival start's finished entries until the group reaches them. `group move` timed out four times on a busy cluster, and seems not to renew its lease. `finish_recent_trim` still uses wall clocks.
+- Old disks confirm each other's trims if no intact holder runs (BUG-3304). After an overrule, a guard may pass over an atomic entry that survives on another shard.
+- A cut of only the data connection begins no detour. `a_detour_outlives_any_relay_and_ends_at_the_heal` passes with relaying off.
+- After a stall of 13 s, librdkafka's members took 12 s to rejoin, where 0.5.0 took 5. Streams' repartition topics are purged only in the group's home.
+- On 0.5.0, one idempotent Java producer with `delivery.timeout.ms=4000` had a record out of order, and an audit ended with two Kafka groups 60,000 records short. That is probably BUG-2780, but a skip was not ruled out.
+
 ## What 0.5.0 leaves undone
 
 | Part | Left |
 |---|---|
-| Losses and wrong answers | **BUG-2781 comes first.** See also the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** audits and reviews have found two losses and two duplicates there (BUG-2601, 2606, 2660, 2710). |
+| Losses and wrong answers | The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** audits and reviews have found two losses and two duplicates there (BUG-2601, 2606, 2660, 2710). |
 | Formats | No test raises the peer version alone. |
 | Layout | `NodeContext` has 12 fields only because three of them are groups. The pure part of groups is still in `client/src/machine`. |
 | Data path | [Most targets](#missed-targets). Most of the cost is paid for each record on nine nodes, and cutting it needs a new stored format ([495](495-the-cost-that-does-not-follow-the-bytes.md)). One request for all lanes and fair queues by shard ([493](493-the-cost-of-the-sdk-and-the-generator.md)), and one thread for copies ([500](500-what-a-byte-meets.md)), are not built. The idle mode stays, since deleting it raised idle CPU by half. |
@@ -90,10 +113,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
-- After a record is refused for good, librdkafka renumbers its batches, so one whose answer was lost can be stored twice (BUG-2606). Kafka 4.4 stores the same duplicate: see `test_renumbering.py`.
 - If a retired origin's survivors have each trimmed other shards of one record, a new region takes over one of those trims. Its readers are told (BUG-2651).
-- A Kafka producer that runs through a raise can put a key on its old shard, and a per-key group can then get it out of order (BUG-2601). Kafka's consumers keep no order between a key's old and new partition.
-- Founding a new region before the old ones have restarted still stalls them. Only the recipe's order prevents that (BUG-2605).
 - **Two new seeds failed, and have no script.** In 87000473, at a9c94f46, a nearly full disk waited for its bucket, so a heal was late.
   In 87103163, at f759d8a1, a region regained records from another's half-trimmed bundle, after a third had accepted their loss. That one asks again only after five minutes, and the check of O14 does not wait. Given that time, the seed passes.
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
@@ -108,16 +128,13 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - A busy node that is only throttled is not ejected. While a member's link is full, a cut between two members is found 2 s later. `many-nodes` has six changes of head in its first seconds, probably from balancing.
 - An object from before BUG-2320's fix keeps an idle stream's last entries until the next append. A restore does not use a partial copy ([421](421-partial-copies.md)). A bucket that lags by over 3 s still lets a catch-up fill a disk.
 - A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair. A batch's key and a single append's key are not repeats of each other.
-- Until a client hears of a deletion, entries that share a batch with that topic's get a retryable refusal, and later ones can pass them.
 - In S3, the loss of one stream's newest or oldest object alone takes 200 s to notice. Those were 5 s and a minute, which [cost too much](505-what-a-bucket-can-notice-for-its-price.md). Scripts show that nothing is evicted on their word meanwhile.
 - By arithmetic, the scrub takes a region past $10 a month idle at about 400,000 objects, and past $100 under a light load at 4 million. Each move of a lane costs a few dozen requests. The cost with retention is unmeasured.
 - What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
 - A region that fills takes its last entries on two replicas, and may have no room for their third copy (BUG-686). The process test of a full disk now adds two nodes before it demands every copy.
-- `retire --accept-loss` skips the drain if any survivor is silent. That is from reading.
 - A new group waits 10 s if another region can be reached but its disks are full.
 - A client whose cluster file swaps two other regions shows their names swapped.
-- If regions change a topic's configs concurrently, only one region's changes survive.
 - Once a Kafka group exists, a bucket keeps its objects for at least 31 days.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
@@ -175,7 +192,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside` failed once, at a load average near 150. It then failed in 2 of 40 runs on a saturated disk, and in none of 120 on two cores. So a node was probably set aside for its slow syncs.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
-- No test fails for BUG-303, 305, 307, 2780 and 2781, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
+- No test fails for BUG-303, 305 and 307, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
 - The fixes of BUG-2506 and 2507 have had no review, and those from BUG-2651 on [only a reading](515-a-review-of-the-speed-work.md). The balancer's new rules have not run on separate machines. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, one script became an expected failure (BUG-2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
