@@ -209,6 +209,20 @@ def test_a_trim_behind_a_snapshot_stops_at_a_groups_commit(cluster, topic, tmp_p
     assert [int(entry["data"]) for entry in cluster.read(topic, "--from", "oldest")] == list(range(4, 10))
 
 
+def test_a_trim_behind_a_snapshot_spares_a_partition_that_a_group_has_yet_to_commit_on(cluster, tmp_path):
+    """BUG-3151."""
+    topic, bookmark = cluster.create_topic(2), tmp_path / "bookmark"
+    for partition in range(2):
+        cluster.run("append", "--shard", f"{topic}/{partition}", partition)
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": new_name()})
+    consumer.commit(offsets=[TopicPartition(topic, 0, 1)], asynchronous=False)
+    consumer.close()
+    cluster.read(topic, "--bookmark", bookmark)
+    cluster.run("snapshot", "save", topic, "--bookmark", bookmark, stdin="state")
+    cluster.run("snapshot", "trim", topic, "--topic", topic)
+    assert [entry["data"] for entry in cluster.read(topic, "--from", "oldest")] == ["1"]
+
+
 def test_a_commit_of_version_1_is_stored(own_cluster):
     """BUG-3327."""
     cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")

@@ -6,7 +6,7 @@ pub mod stored;
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use sennit_wire::{KAFKA_GROUPS_TOPIC, Wire};
+use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, Wire, difference, union};
 
 use self::stored::{Record, Stored};
 use crate::machine::Follow;
@@ -68,9 +68,15 @@ impl Client {
         })?;
         for (name, group) in shards.into_iter().flatten() {
             let mut place = wanted.clone();
-            for committed in group.commits.values().filter_map(|(_, commit)| commit.decode_bookmark()) {
-                place.rewind_to(&committed);
+            let commits = Vec::from_iter(group.commits.values().filter_map(|(_, it)| it.decode_bookmark()));
+            for committed in &commits {
+                place.rewind_to(committed);
             }
+            // It has had nothing of its topics' other partitions, which were empty, or have been added since.
+            let committed = union(commits.iter().flat_map(|it| it.shards.iter().copied()));
+            let topics = union(committed.iter().filter_map(|(first, _)| Some(first.topic()?.shard_range())));
+            let unread = BookmarkPart { shards: difference(&topics, &committed), ..BookmarkPart::default() };
+            place.rewind_to(&Bookmark::new(wanted.cluster, unread));
             if place.covers(&wanted) {
                 continue;
             }
