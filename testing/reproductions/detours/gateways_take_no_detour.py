@@ -16,7 +16,7 @@ COUNT = 16
 def scenario(is_control):
     cluster = rig.Cluster({"east": 5}, lanes=8, relayed=lambda a, b: True)
     cluster.must("topic", "create", "t", "--shards", COUNT)
-    brokers = {"bootstrap.servers": ",".join(f"127.0.0.1:{it + 200}" for it in cluster.ports.values()), "log_level": 0}
+    brokers = {"bootstrap.servers": ",".join(f"127.0.0.1:{it + 150}" for it in cluster.ports.values()), "log_level": 0}
     status = cluster.status()
     ends = [it for it in cluster.names if it != status["regions"][0]["leader"]][-2:]
     cluster.kill(ends.pop()) if is_control else cluster.cut(ends[:1], ends[1:])
