@@ -15,7 +15,7 @@ On quiet cores, dead clients' appends resolved within 0.49 s, and entries flowed
 
 ## Independent tests of the fixes
 
-Each group of fixes went to a new tester, on real processes. The first six made 27 finds, and 13 of those were regressions, some of which lost data. So a fix that nobody else has run is likely to be wrong.
+Each group of fixes went to a new tester, on real processes. The eight made 37 finds, and 16 of those were regressions, some of which lost data. So a fix that nobody else has run is likely to be wrong.
 Their scripts are in `testing/reproductions`.
 
 They also read the fault tests that were changed. `test_expiry.py` had lost its checks of expiry, which were put back. `test_an_idle_producer_goes_on_through_raises` now refreshes its own metadata, since no invented error forces that any more.

@@ -1,6 +1,12 @@
 # BUG-3057: a batch that librdkafka had renumbered was stored twice
 
-2027-01-09. Severity: high. Status: fixed.
+2027-01-09. Severity: high. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** An idempotent Kafka producer whose record times out renumbers its other batches, which can then be stored twice. That takes Java's client, or librdkafka with `socket.max.fails` other than 1.
+
+**How to avoid it.** Give records a long delivery timeout, and treat a timeout as a possible duplicate.
 
 **How it showed.** An independent test killed nodes under an idempotent producer with librdkafka's default partitioner. Its records for a topic without keys were stored twice. [BUG-2606](bug-2606-a-batch-behind-a-refused-one-caused-duplicates.md) had left this open.
 
@@ -17,3 +23,5 @@ To acknowledge the batch as a repeat would lose a record that was really sent tw
 **What remains.** A batch of over 2 MiB has runs in its middle. If only its records from one of those on are renumbered, that can pass unnoticed. So can a client that answers the refusal with yet another epoch.
 
 **Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, and `test_the_end_of_an_unanswered_batch_is_known_under_a_later_epoch`.
+
+**What an independent test of the fix found.** The broker assumes that a client which misses an answer closes its connection. Java's client answers the refusal with another epoch. See its scripts in `testing/reproductions`.

@@ -13,3 +13,5 @@ Appends still follow the grants, as they do for a native group's log, because `s
 **Cost.** A lookup for each change of coordinator.
 
 **Test.** `test_nobody_gives_the_groups_topic_another_count_or_a_shorter_retention` and `test_a_token_reaches_only_the_groups_that_it_is_granted`. Mending needs a topic that 0.5.0 made, and was tried once on such a cluster.
+
+**What the fix broke.** An independent test of the upgrade found that a short retention which 0.5.0 had stored became `forever`, so the bucket deleted nothing. It now becomes 31 days.

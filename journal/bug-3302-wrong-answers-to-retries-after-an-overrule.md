@@ -1,6 +1,12 @@
 # BUG-3302: after an overrule, a retry got a stamp for a lost entry, or was appended twice
 
-2027-01-09. Severity: critical. Status: fixed.
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** If a topic was raised and a lane then overruled, a keyed retry can get the stamp of an entry that is lost.
+
+**How to avoid it.** After an overrule, read the shard to see what is there.
 
 **How it showed.** An independent test of retries wiped one lane's three disks, overruled it, and repeated 280 keyed appends. 33 got stamps for entries that were gone, and 17 with undated keys were stored again.
 
@@ -12,3 +18,5 @@ A key now says whether it is undated, and an overruled lane calls unknown ones t
 **Cost.** For `key_window` and an eighth after an overrule, new undated keys of that lane fail, and so do retries of entries that survived in it. Format 7 gains three fields and two changes.
 
 **Tests.** The last two in `overruled_keys.rs`, and mutants 3302 and 3280.
+
+**What an independent test of the fix found.** `unless_lost` checks the retry's shards, and not those that its keys had. See its scripts in `testing/reproductions`.

@@ -1,6 +1,12 @@
 # BUG-3304: an old disk served trimmed entries and a deleted topic
 
-2027-01-09. Severity: critical. Status: fixed.
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** While a lane's other nodes are down, a node that missed a trim can serve the trimmed entries. It must have been paused through the trim, or have an old disk and a drained node beside it.
+
+**How to avoid it.** Start the lane's other nodes.
 
 **How it showed.** An independent test of old disks put one back in a node of three, and started that first after a power cut. Readers got entries that had been trimmed, and a deleted topic's.
 
@@ -11,3 +17,5 @@
 **Cost.** A lane cannot be read while its only running holder has just restarted. If every running holder has an old disk, they still confirm each other until an intact one starts.
 
 **Test.** `an_old_disk_that_starts_first_after_a_power_cut_gives_no_trimmed_entry`, and mutant 3304.
+
+**What an independent test of the fix found.** The check is made once for each process, and a node that was drained earlier can be its witness. See its scripts in `testing/reproductions`.

@@ -7,12 +7,19 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 [Journal 530](530-the-first-fixes-after-0.5.0.md) says what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3324, 3151, 3098, 3053, 3074, 3003, 3080, 3043, 3152, 3159 and 3042.
-2. **Outages:** the gateways' half of BUG-3121, then 2780, 3306, 3307, 3346 and 3349. What is left of BUG-3029 is a regression.
+1. **Losses and wrong answers with a fix left to try:** BUG-3324, 3057, 3094, 3098, 3053, 3151, 3074, 3003, 3080, 3302, 3304, 3043, 3152, 3159 and 3042.
+2. **Outages:** the gateways' half of BUG-3121, then 2780, 3306, 3307, 3346 and 3349. **What is left of BUG-3094, 3029 and 3200 are regressions.**
 3. **Limits in the manual that are bugs, with no number or test.** `UnknownContext` is called definite, though a duplicate may follow. A read from `oldest` can have holes after its first entry. A new region takes over one survivor's trim (BUG-2651). Promise 8 has three exceptions, a lane with a damaged last record waits to be overruled, and a restore refuses some bookmarks from inside its point (BUG-334).
 4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). Only `test_expiry.py` has been mended. Seed 91001258 failed by its own check, which waits a fixed 2 s after a stall that it never ends.
 
 Not built: random seeds that resume, rewind and restart clients amid raises and trims, that compare restores and new regions with a model, or that time lasting cuts. Nor is there a table of Kafka's codes against each client, a short run of every client in CI, or a sweep of the largest requests.
+
+Not checked:
+
+- No independent test has run the last fixes of BUG-3021, 3022, 3028, 3053, 3075, 3079, 3091 and 3151. Those of 3024 to 3027, 3030, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
+- Few controls were run for the fixes of groups and restores. Their tests failed with twenty planted bugs at once, and not one by one. `a_restore_keeps_the_order_of_a_region_that_only_reads` passed then, so it may not show BUG-3093. The tests of BUG-2605, 3004, 3026, 3031, 3044, 3098, 3114, 3134, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
+- The adapted scripts of BUG-3057 and 3077 have had only a reading. That of BUG-3322 runs as its control, which is the new recipe.
+- After `found --yes`, a region waits for a silent one that is listed before it, where 0.5.0 served topics.
 
 These gaps in the fixes have no test:
 

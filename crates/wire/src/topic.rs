@@ -578,7 +578,10 @@ impl TopicDefinition {
     pub fn retain(&self) -> Retain {
         // After a collision, the name that wins may be one that cannot have the other's retention.
         let longest = self.retention.choices().reduce(Retain::longer);
-        longest.and_then(|retain| retain.validate_for(&self.name).ok()).unwrap_or(Retain::Forever)
+        // Release 0.5 let Kafka's groups have a short one. Keeping them for ever would keep a whole bucket.
+        let fallback =
+            if self.name == KAFKA_GROUPS_TOPIC { Retain::For(MIN_KAFKA_GROUPS_AGE) } else { Retain::Forever };
+        longest.and_then(|retain| retain.validate_for(&self.name).ok()).unwrap_or(fallback)
     }
 
     /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
@@ -748,6 +751,13 @@ impl Wire for TopicDefinition {
 mod tests {
     use super::*;
     use crate::{Lane, Layout};
+
+    /// BUG-3075.
+    #[test]
+    fn kafkas_groups_get_their_least_retention_in_place_of_a_shorter_one_that_was_stored() {
+        let stored = TopicDefinition::new(KAFKA_GROUPS_TOPIC, 16, Origin(0), Retain::Default);
+        assert_eq!(stored.retain(), Retain::For(MIN_KAFKA_GROUPS_AGE));
+    }
 
     #[test]
     fn the_documented_hashes_never_change() {
