@@ -332,7 +332,7 @@ async fn receipts(
 ) -> Result<Vec<RunReceipt>, Failure> {
     let outcomes = join_all(runs).await;
     if let Some(batch) = noted.filter(|_| outcomes[0] == Err(Refusal::Renumbered.into())) {
-        // librdkafka stops at this. A client that takes yet another epoch, as Java's does, has only new records.
+        // librdkafka stops at this. Java's client takes yet another epoch and is let through, so it can repeat (BUG-3057).
         unacknowledged.record_answer(batch);
     }
     let is_refused_whole = outcomes.iter().all(|outcome| outcome.is_err_and(|error| error.is_definite()));
