@@ -18,7 +18,7 @@ use super::shared_credit::{Claim, NODE_CREDIT_BYTES, OWN_BYTES};
 use crate::context::{NodeContext, Relays};
 use crate::flow::THIN_BYTES_PER_S;
 use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
-use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
+use crate::timeouts::{MAX_SHIPPING_QUEUE, SLOW_PATH_DELAY, SOURCE_SILENCE_TIMEOUT};
 
 /// Inside a region, and for history, the window is fixed. It is also the first for streams that were keeping up.
 const FIXED_WINDOW_BYTES: u64 = 8 << 20;
@@ -88,6 +88,8 @@ pub(super) struct Inflow {
     /// Since when it has had all that its source has.
     level_since: Time,
     flight: Flight,
+    /// When a window that had run out grew by half or more, if that was within [`SLOW_PATH_DELAY`].
+    widened_at: Option<Time>,
     /// The speed of the fastest burst that used up its credit, or zero if there has been none.
     pub link_bytes_per_s: f64,
     /// What a source in another region has yet to send.
@@ -181,6 +183,7 @@ impl Inflow {
             floor_bytes: MIN_WINDOW_BYTES,
             level_since: ctx.now,
             flight: Flight::new(ctx.now, first_bytes),
+            widened_at: None,
             link_bytes_per_s: 0.0,
             backlog_bytes: 0,
             granted_bytes_per_s: 0,
@@ -222,7 +225,9 @@ impl Inflow {
 
     /// Whether it is this node, and not the path, that keeps the records from coming faster.
     pub fn is_held_back(&self) -> bool {
-        self.held_bytes > self.window_bytes() / 2 || self.granted_bytes_per_s as f64 <= 2.0 * self.bytes_per_s
+        self.widened_at.is_some()
+            || self.held_bytes > self.window_bytes() / 2
+            || self.granted_bytes_per_s as f64 <= 2.0 * self.bytes_per_s
     }
 
     pub fn record_answer(&mut self, now: Time) {
@@ -252,6 +257,9 @@ impl Inflow {
                 self.link_bytes_per_s = self.link_bytes_per_s.max(self.flight.burst_bytes_per_s(ctx));
             }
             window_bytes = self.resize(ctx, key);
+            if self.flight.was_blocked && window_bytes.min(self.max_bytes) >= self.window_bytes() * 3 / 2 {
+                self.widened_at = Some(ctx.now);
+            }
             self.flight = Flight::new(ctx.now, self.allowed.max(self.received.saturating_add(window_bytes)));
         }
         if tally.backlog_bytes == 0 && !self.demand.is_old {
@@ -309,6 +317,7 @@ impl Inflow {
         self.bytes_per_s =
             (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
         self.max_bytes = max_bytes;
+        self.widened_at.take_if(|at| ctx.now - *at >= SLOW_PATH_DELAY);
         let is_level = self.backlog_bytes == 0 && self.demand.lateness.is_zero() && !self.is_silent(ctx.now);
         if !is_level || !ctx.known.regions.is_stable(ctx.now, self.region) {
             self.level_since = ctx.now;
