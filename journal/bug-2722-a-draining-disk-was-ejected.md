@@ -8,6 +8,6 @@
 
 **The fix.** It is also excused while it writes a quarter more than any quick disk now does.
 
-**Not covered.** Before this fix, 2 of 12 other values of `SENNIT_SIM_SALT` failed in another way. After the overload, one node's syncs took 67 ms while it wrote only 90 KB/s. Its own compaction is the suspect. That was not traced.
+**Not covered.** Before this fix, 2 of 12 other values of `SENNIT_SIM_SALT` failed in another way. After the overload, one node's syncs took 67 ms while it wrote only 90 KB/s. That was [BUG-3411](bug-3411-zeros-made-a-disk-seem-slow.md).
 
 **The test.** `overload_ejects_no_node`. It reaches this only by its schedule, so there is no mutant.

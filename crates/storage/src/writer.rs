@@ -78,6 +78,8 @@ pub struct LogWriter {
     cleared: (u64, u64),
     /// How many batches in a row have been small.
     small_batches: u64,
+    /// Whether the batch that was synced last cleared more bytes than it held.
+    pub was_mostly_zeros: bool,
     /// The size of all the items so far.
     pub item_bytes: u64,
     pub written: Lsn,
@@ -223,6 +225,7 @@ impl LogWriter {
     }
 
     pub fn handle_synced(&mut self, batch: WriteBatch) {
+        self.was_mostly_zeros = batch.clear_bytes > batch.end - batch.offset;
         self.finish_write(batch, WriteState::Synced);
         while let Some(WriteState::Synced(batch)) = self.writes.front() {
             assert!(batch.lsn > self.durable, "W1: {:?} became durable out of order", batch.lsn);

@@ -76,7 +76,10 @@ impl HealthMonitor {
             return None;
         }
         let took = now - self.writing_since.take()?;
-        self.sync_times.record(now, took);
+        // The zeros are no part of its work, so their time would pass for a sickness. See journal/bug-3411.
+        if !store.synced_mostly_zeros() {
+            self.sync_times.record(now, took);
+        }
         self.quickest_sync = self.sync_times.quickest();
         Some(took)
     }

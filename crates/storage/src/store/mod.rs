@@ -387,6 +387,11 @@ impl Store {
         self.writer.item_bytes
     }
 
+    /// Whether the latest sync was mostly of the zeros that a quiet log writes ahead of itself.
+    pub fn synced_mostly_zeros(&self) -> bool {
+        self.writer.was_mostly_zeros
+    }
+
     /// Whether a write to the log is in flight.
     pub fn is_writing(&self) -> bool {
         self.writer.is_writing()
