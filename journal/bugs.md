@@ -327,7 +327,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | **open** | A woken broker carried out abandoned requests |
 | [3054](bug-3054-racing-configs-emptied-a-compacted-topic.md) | critical | fixed | Racing changes of configs emptied a compacted topic |
 | [3056](bug-3056-a-failover-lost-records-of-kafkajs.md) | high | fixed | A failover lost records of kafkajs's successful sends |
-| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | fixed | A batch that librdkafka had renumbered was stored twice |
+| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | **open** | A batch that librdkafka had renumbered was stored twice |
 | [3058](bug-3058-a-refused-batch-was-stored-in-part.md) | medium | fixed | A batch that was refused was stored in part |
 | [3059](bug-3059-a-lowered-limit-refused-stored-entries.md) | medium | fixed | After `max_entry_bytes` was lowered, the retry of a stored entry was refused |
 | [3060](bug-3060-rival-counts-refused-rightly-placed-keys.md) | medium | fixed | After regions gave a topic different counts, one refused rightly placed keys |
@@ -351,7 +351,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3091](bug-3091-a-restore-applied-changes-from-after-its-point.md) | critical | fixed | A restore applied an expiry or a deletion from after its point |
 | [3092](bug-3092-a-restore-from-a-standby-emptied-a-topic.md) | critical | fixed | A restore from a standby's bucket had a topic without its entries |
 | [3093](bug-3093-a-restore-reordered-a-reading-region.md) | critical | fixed | A restore reordered a region that only read |
-| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | fixed | `retain_bytes` counted an atomic or keyed entry several times |
+| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | **open** | `retain_bytes` counted an atomic or keyed entry several times |
 | [3095](bug-3095-a-restore-undid-trims-from-inside-its-point.md) | critical | fixed | A restore undid trims from inside its point |
 | [3096](bug-3096-a-restored-regions-topics-were-not-saved.md) | critical | fixed | The recipe for a restored region saved no topic's entries |
 | [3097](bug-3097-a-backup-lacked-a-retirement.md) | medium | fixed | `status` said that a bucket had everything while it lacked a retirement |
@@ -379,14 +379,14 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | **open** | A batch and a single append can share an idempotency key |
 | [3153](bug-3153-a-retry-was-stored-again-after-a-restore.md) | medium | fixed | After a restore, a Kafka producer's retry was stored again |
 | [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | **open** | The offset for a time can pass a record that its producer dated ahead |
-| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | fixed | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
+| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | **open** | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
 | [3201](bug-3201-a-resent-record-stopped-its-producer.md) | medium | fixed | A record that was sent again on purpose stopped its producer |
 | [3281](bug-3281-accepting-a-loss-skipped-the-drain.md) | critical | fixed | `retire --accept-loss` skipped the drain if a survivor was silent |
 | [3300](bug-3300-a-new-key-was-too-old.md) | high | fixed | A new key was "too old" while a node was drained |
 | [3301](bug-3301-a-woken-node-appended-for-dead-http-callers.md) | critical | fixed | A woken node appended for HTTP callers that had gone |
-| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | fixed | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
+| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | **open** | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
 | [3303](bug-3303-a-reused-key-was-acknowledged-after-a-raise.md) | medium | fixed | In a raised topic, another entry under a used idempotency key was acknowledged |
-| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | fixed | An old disk served trimmed entries and a deleted topic |
+| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | **open** | An old disk served trimmed entries and a deleted topic |
 | [3305](bug-3305-a-dead-clients-append-landed-at-a-heal.md) | critical | fixed | A dead client's append landed whenever its link healed |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | **open** | A stopped lane blocks other lanes' readers |
 | [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | **open** | One append to a stopped lane stalled its client's appends to other lanes |
@@ -411,6 +411,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3348](bug-3348-a-drain-gave-up-the-last-copy.md) | critical | fixed | A drain gave up the only copy of acknowledged entries |
 | [3349](bug-3349-one-lost-answer-stalls-the-backup.md) | medium | **open** | One lost answer stalls the backup for minutes |
 | [3351](bug-3351-a-restore-passed-a-lane-that-had-expired.md) | medium | fixed | A restore called a point consistent though one lane had expired beyond it |
+| [3410](bug-3410-a-growing-window-passed-for-a-slow-path.md) | low | fixed | A growing window passed for a slow path |
+| [3411](bug-3411-zeros-made-a-disk-seem-slow.md) | low | fixed | The zeros that a quiet log writes made its disk seem slow |
 
 <!-- end -->
 

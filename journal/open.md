@@ -16,7 +16,7 @@ Not built: random seeds that resume, rewind and restart clients amid raises and 
 
 Not checked:
 
-- No independent test has run the last fixes of BUG-3021, 3022, 3028, 3053, 3075, 3079, 3091 and 3151. Those of 3024 to 3027, 3030, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
+- No independent test has run the last fixes of BUG-3021, 3022, 3028, 3053, 3075, 3079, 3091, 3151, 3410 and 3411. Those of 3024 to 3027, 3030, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
 - Few controls were run for the fixes of groups and restores. Their tests failed with twenty planted bugs at once, and not one by one. `a_restore_keeps_the_order_of_a_region_that_only_reads` passed then, so it may not show BUG-3093. The tests of BUG-2605, 3004, 3026, 3031, 3044, 3098, 3114, 3134, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
 - The adapted scripts of BUG-3057 and 3077 have had only a reading. That of BUG-3322 runs as its control, which is the new recipe.
 - After `found --yes`, a region waits for a silent one that is listed before it, where 0.5.0 served topics.
@@ -101,8 +101,10 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3043](bug-3043-a-node-that-was-cut-off-trusts-old-topics.md) | critical | A node that was cut off gives final answers about a topic's earlier form |
 | [3046](bug-3046-a-follower-with-links-exits-in-an-outage.md) | low | `read --follow --links` exits in an outage |
 | [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | A woken broker carried out abandoned requests |
+| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | A batch that librdkafka had renumbered was stored twice |
 | [3074](bug-3074-a-trim-hid-records-that-it-kept-from-kafka.md) | critical | A trim hid records that it kept from Kafka's consumers |
 | [3080](bug-3080-a-moved-kafka-group-repeats-committed-records.md) | critical | A moved Kafka group repeats committed records |
+| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | `retain_bytes` counted an atomic or keyed entry several times |
 | [3098](bug-3098-a-damaged-entry-condemned-its-whole-bundle.md) | critical | One damaged entry condemned its whole bundle |
 | [3121](bug-3121-one-cut-link-stopped-a-region.md) | high | One cut link between two heads stopped readers and remote entries |
 | [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | Unread HTTP errors exhausted a node's memory |
@@ -110,6 +112,9 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3151](bug-3151-a-trim-behind-a-snapshot-ignored-kafkas-groups.md) | critical | A trim behind a snapshot ignored Kafka's groups |
 | [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | A batch and a single append can share an idempotency key |
 | [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | The offset for a time can pass a record that its producer dated ahead |
+| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
+| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
+| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | An old disk served trimmed entries and a deleted topic |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | A stopped lane blocks other lanes' readers |
 | [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | One append to a stopped lane stalled its client's appends to other lanes |
 | [3324](bug-3324-a-forced-move-rolls-back-streams-state.md) | critical | A forced move rolls back Streams' state |
@@ -126,7 +131,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
 - In `full-load`, disks grew to 27 GB where 13 were expected. Other regions had probably yet to admit that log (BUG-2740).
 - `cargo install --git` does not read `.cargo/config.toml`, so it needs the allocator's flag in its command (BUG-2741).
-- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` failed under 2 of 12 salts, for a reason that was not traced (BUG-2722).
+- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` still fails under salt 2, in the overload itself, for a reason that was not traced (BUG-3411).
 - Balancing by bytes underweighs a head's CPU, so a node that returns at the peak may not relieve the busiest. On separate machines, sources turned to a third region and back every 10 s.
 - After seconds of congestion, single atomic appends have waited 5 to 18 s, far longer than plain ones ([352](352-three-servers-a-site.md)).
 - Compacting entries that compress takes up to twice the CPU of appending them, from 20 s on. Short scenes and random payloads leave that out.

@@ -2,7 +2,9 @@
 
 import json
 
-from clients import debian_path, run
+import time
+
+from clients import PATIENCE_S, debian_path, run
 from members import committed, new_name
 
 
@@ -15,6 +17,10 @@ def kcat(bootstrap, *words, stdin=""):
 def test_the_guides_first_example_creates_a_topic_and_reads_it(cluster):
     topic = new_name()
     kcat(cluster.bootstrap(), "-P", "-t", topic, stdin="hello\n")
+    # kcat brings no context, so far may have yet to hear of the topic.
+    deadline = time.monotonic() + PATIENCE_S
+    while topic not in cluster.run("topic", "list", "--region", "far"):
+        assert time.monotonic() < deadline
     assert kcat(cluster.bootstrap("far"), "-C", "-t", topic, "-c", 1) == ["hello"]
 
 
