@@ -1,7 +1,6 @@
 """kcat, as Debian builds it, on an older librdkafka than the other tests'."""
 
 import json
-
 import time
 
 from clients import PATIENCE_S, debian_path, run

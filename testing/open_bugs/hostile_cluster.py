@@ -76,7 +76,7 @@ class Dev:
 
 # The encoding of crates/wire.
 
-VERSION, PONG = 6, 1
+VERSION, PONG = 7, 1
 
 
 def v(*numbers):
