@@ -26,13 +26,13 @@ ADMISSIONS = v(1, 1, 0xFFFFFFFF)
 
 def read(cursor):
     """One page of `ADMISSIONS` from the beginning. The node looks through up to 512 records for it."""
-    return frame(v(3, cursor, 1, cursor % 16, 0) + ADMISSIONS + bytes(8) + NO_END + v(4 << 20, 0, 1))
+    return frame(v(4, cursor, 1, cursor % 16, 0) + ADMISSIONS + bytes(8) + NO_END + v(4 << 20, 0, 1))
 
 
 def subscription(number):
     """A new subscription to `ADMISSIONS` in every stream, in place of the connection's last."""
     changes = vec(v(lane, origin, 0) + ADMISSIONS for lane in range(16) for origin in range(2))
-    return frame(v(4, number, 1) + changes + v(0, 1 << 20, 640))
+    return frame(v(5, number, 1) + changes + v(0, 1 << 20, 640))
 
 
 READS = b"".join(map(read, range(5000)))
