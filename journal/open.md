@@ -16,6 +16,7 @@ Not built: random seeds that resume, rewind and restart clients amid raises and 
 
 Not checked:
 
+- **Four of 947 scripts fail under `SENNIT_SIM_SALT=907`, and are not traced.** Take `a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket` first, since it guards against a loss (BUG-3348). The others are `replays_take_what_appends_leave_of_a_link`, `local_entries_come_between_the_parts_of_a_backlog` and `such_a_region_still_replaces_a_node_that_has_failed`.
 - No independent test has run the last fixes of BUG-3021, 3022, 3028, 3053, 3075, 3079, 3091, 3151, 3410 and 3411. Those of 3024 to 3027, 3030, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
 - Few controls were run for the fixes of groups and restores. Their tests failed with twenty planted bugs at once, and not one by one. `a_restore_keeps_the_order_of_a_region_that_only_reads` passed then, so it may not show BUG-3093. The tests of BUG-2605, 3004, 3026, 3031, 3044, 3098, 3114, 3134, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
 - An independent reading found `default_partitioner_duplicates_records.py` looser than it need be: it replaces a producer after any error, and does not check that acknowledged records are stored. The changes to BUG-3077's script and to kcat's test were judged sound. BUG-3322's script runs as its control, which is the new recipe.
