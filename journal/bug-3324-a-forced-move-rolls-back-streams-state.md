@@ -1,17 +1,22 @@
-# BUG-3324: a forced move rolls back Streams' state
+# BUG-3324: a forced move rolled back Streams' state
 
-2027-01-09. Severity: critical. Status: **open**.
+2027-01-09. Severity: critical. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of Streams, 111 payments summed to 11. After `group move --force` and a heal, the old home's last changelog records landed behind the new home's, and the next restart restored them.
 
-**What happens.** After `group move --force` and a heal, the old home's last changelog records land behind the new home's. Kafka Streams restores those at its next restart, and loses the work since the move.
+**Cause.** A forced claim outranked some of the old home's commits, but nothing outranked what it had produced. Two regions that began one program in a split had the same fault.
 
-**How to avoid it.** After the heal, reset the application, so that it rebuilds its state from its input.
+**Fix.** Changelog records and commits must fall together, or a commit would rest on state that nobody restores. So before the first member of Streams works after such a *seizure*, the coordinator logs its commits again, drops all others,
+and records how much of each other region it has. Consumers that restore state get none of that region's later changelog records, until a member works there again. They are known by their client ids, and any other consumer gets every record.
 
-**How it showed.** In an independent test of Streams, 111 payments summed to 11.
+A seizure now takes a term that no rival has, and that beats ordinary moves on the other side. So all of the winner's records outrank all of the losers'. Before, their commits could mix.
 
-**Cause, from reading.** A forced claim outranks the old home's commits, but nothing outranks what it produced.
+**Rejected.**
 
-**Remedy.** Leaving the loser's records out of fetches was considered, and not built. Commits merge by partition, so the loser's commit survives wherever the winner has none, and its changelog must then survive too.
+- Overruling at the move itself throws the old home's work away even if nothing runs in the new one before the heal.
+- Leaving out only keys that both wrote needs all those keys in memory, and loses work if the new home stops between a changelog record and its commit.
 
-**Test.** Its scripts in [testing/reproductions](../testing/reproductions/list.txt), which are expected to fail.
+**Cost.** The new home does again all that the old one did in the split. A restoring consumer's broker reads the groups' log as it begins, and before remote records. Creating a group while a region is out of reach takes half a second more.
+A group's record has a new trailing field.
+
+**Test.** `testing/kafka/test_streams_state.py`.

@@ -31,6 +31,7 @@ struct ReadersKey {
     shards: Vec<Shard>,
     is_merged: bool,
     consumed: Option<Bytes>,
+    restorer: Option<String>,
 }
 
 /// Readers that give the same records, oldest first.
@@ -63,6 +64,7 @@ impl Cursor {
             shards: source.shards.clone(),
             is_merged: source.is_merged(),
             consumed: source.consumed.as_ref().map(Wire::to_bytes),
+            restorer: source.changelog.as_ref().map(|it| it.instance.clone()),
         };
         let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);
         let reader = Rc::new(ReadAhead::open(session, source, span, memory, principal).await?);

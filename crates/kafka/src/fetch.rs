@@ -25,7 +25,7 @@ use crate::cursor::{Cursor, Readers};
 use crate::failure::Failure;
 use crate::fetched::{self, Fetched, size_of_all};
 use crate::frame::{Frame, Request};
-use crate::group::{consumed_by, group_named_by};
+use crate::group::{Changelog, consumed_by, group_named_by};
 use crate::read_ahead::{Span, in_background};
 use crate::source::Source;
 
@@ -82,7 +82,8 @@ impl Fetcher {
         }
         let max_bytes = (asked.max_bytes.max(1) as usize).min(MAX_ANSWER_BYTES);
         let client = caller.client().await?;
-        let mut feeds = self.take_feeds(caller, &client, group_named_by(&request.header), &asked);
+        let client_id = request.header.client_id.as_deref().unwrap_or_default();
+        let mut feeds = self.take_feeds(caller, &client, client_id, &asked);
         feeds.sort_by_key(|(_, feed)| feed.sent_at);
         gather(&mut feeds, &asked, max_bytes).await;
         await_ends(&mut feeds).await;
@@ -111,10 +112,10 @@ impl Fetcher {
         &mut self,
         caller: &Arc<Caller>,
         client: &Client,
-        group: Option<&str>,
+        client_id: &str,
         request: &FetchRequest,
     ) -> Vec<(usize, Feed)> {
-        let (now, group, mut feeds) = (Instant::now(), group.map(Arc::from), Vec::new());
+        let (now, client_id, mut feeds) = (Instant::now(), Arc::from(client_id), Vec::new());
         for topic in &request.topics {
             let topic_name = Arc::<str>::from(topic.topic.as_str());
             for asked in &topic.partitions {
@@ -124,7 +125,7 @@ impl Fetcher {
                     Some(kept) if kept.is_at(asked.fetch_offset) => Feed { max_bytes, ..kept },
                     last => {
                         let is_late = last.is_some_and(|last| last.is_late);
-                        let state = open(caller, &self.readers, client, group.as_ref(), &topic_name, asked)
+                        let state = open(caller, &self.readers, client, &client_id, &topic_name, asked)
                             .unwrap_or_else(FeedState::Failed);
                         Feed { name, state, max_bytes, named_at: now, sent_at: None, is_late }
                     }
@@ -242,7 +243,7 @@ fn open(
     caller: &Arc<Caller>,
     readers: &Rc<Readers>,
     client: &Client,
-    group: Option<&Arc<str>>,
+    client_id: &Arc<str>,
     topic: &Arc<str>,
     asked: &FetchPartition,
 ) -> Result<FeedState, Failure> {
@@ -253,15 +254,16 @@ fn open(
         return Err(Failure::new(ResponseError::KafkaStorageError, reason));
     };
     let (client, topic, index) = (client.clone(), topic.clone(), asked.partition);
-    let (caller, readers, group) = (caller.clone(), readers.clone(), group.cloned());
+    let (caller, readers, client_id) = (caller.clone(), readers.clone(), client_id.clone());
     let found = in_background(async move {
         let mut source = Source::find(&client, &topic, index).await?;
         if offset < source.base {
             return Err(Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's"));
         }
-        if let Some(group) = group {
+        source.changelog = Changelog::of(&caller.broker, &client_id, &topic);
+        if let Some(group) = group_named_by(&client_id) {
             let partition = (topic.to_string(), index as u32);
-            source.consumed = consumed_by(&caller, &client, &group, &partition, offset).await?;
+            source.consumed = consumed_by(&caller, &client, group, &partition, offset).await?;
         }
         let session = client.session();
         let span = Span { offset, end: source.base + session.end_offset(source.sets()).await? };

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, RemoteHandle};
+use kafka_protocol::ResponseError;
 use sennit::{Bookmark, Entry, Gaps, ReadError, Reader, Session, Start, Until};
 use sennit_gateway::{Holder, Permit, Pool};
 use sennit_wire::Principal;
@@ -19,6 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::batch::BatchWriter;
+use crate::failure::Failure;
 use crate::source::Source;
 use crate::window::{Ending, Firsts, Window};
 
@@ -214,9 +216,17 @@ impl Filler {
     }
 
     async fn take(&mut self, entries: Result<&[Entry], ReadError>) {
-        if let Err(error) = async { self.encode_around_gaps(entries?).await }.await {
-            self.shared.window.borrow_mut().end(Ending::Failed(error.into()));
+        if let Err(failure) = async { self.try_take(entries?).await }.await {
+            self.shared.window.borrow_mut().end(Ending::Failed(failure));
         }
+    }
+
+    async fn try_take(&mut self, entries: &[Entry]) -> Result<(), Failure> {
+        if let Some(changelog) = &mut self.source.changelog {
+            let unavailable = |error| Failure::new(ResponseError::NotLeaderOrFollower, error);
+            changelog.look_up(entries).await.map_err(unavailable)?;
+        }
+        Ok(self.encode_around_gaps(entries).await?)
     }
 
     /// A batch begins after each gap, as it does after records that Kafka has compacted away.
@@ -278,7 +288,7 @@ impl Filler {
                     BatchWriter::new(window.next_offset().max(first), left_bytes.min(BATCH_BYTES).max(bytes))
                 };
                 let batch = open.get_or_insert_with(begin);
-                match self.source.was_consumed(shard, entry.stamp) {
+                match self.source.leaves_out(shard, entry.stamp) {
                     true => batch.leave_out(),
                     false => batch.push(&record),
                 }

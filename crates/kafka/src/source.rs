@@ -10,6 +10,7 @@ use sennit::{Bookmark, Client, Shard, ShardSet, Stamp, Topic, TopicError};
 use sennit_wire::{BookmarkPart, MAX_ENTRY_SHARDS, MERGED_PREFIX, difference, union};
 
 use crate::failure::Failure;
+use crate::group::Changelog;
 use crate::partition::{Partition, offset_base};
 
 const SEPARATOR: &str = "__";
@@ -23,6 +24,8 @@ pub struct Source {
     merged: Vec<Topic>,
     /// What the consumer's group [has had already](crate::group::consumed_by).
     pub consumed: Option<Bookmark>,
+    /// Set if the consumer restores the state of Kafka Streams from it.
+    pub changelog: Option<Changelog>,
 }
 
 pub fn is_merged(name: &str) -> bool {
@@ -34,7 +37,13 @@ impl Source {
         let Some(names) = name.strip_prefix(MERGED_PREFIX) else {
             let Partition { topic, shard } = Partition::find(client, name, index).await?;
             let base = offset_base(&topic);
-            return Ok(Self { shards: vec![shard], base, merged: Vec::new(), consumed: None });
+            return Ok(Self {
+                shards: vec![shard],
+                base,
+                merged: Vec::new(),
+                consumed: None,
+                changelog: None,
+            });
         };
         if index != 0 {
             return Err(TopicError::NoSuchShard { name: name.into(), shards: 1 }.into());
@@ -51,7 +60,13 @@ impl Source {
         }
         let mut shards = Vec::from_iter(merged.iter().flat_map(Topic::shards));
         shards.sort();
-        Ok(Self { shards, base: merged.iter().map(offset_base).sum(), merged, consumed: None })
+        Ok(Self {
+            shards,
+            base: merged.iter().map(offset_base).sum(),
+            merged,
+            consumed: None,
+            changelog: None,
+        })
     }
 
     pub fn is_merged(&self) -> bool {
@@ -85,8 +100,9 @@ impl Source {
         if self.is_merged() { MAX_ENTRY_SHARDS as u64 } else { 1 }
     }
 
-    pub fn was_consumed(&self, shard: Shard, stamp: Stamp) -> bool {
+    pub fn leaves_out(&self, shard: Shard, stamp: Stamp) -> bool {
         self.consumed.as_ref().is_some_and(|bookmark| bookmark.place_on(shard, stamp.origin()) >= Some(stamp))
+            || self.changelog.as_ref().is_some_and(|changelog| changelog.is_overruled(stamp))
     }
 
     /// Such as `orders/2`. None unless this is a merged topic.

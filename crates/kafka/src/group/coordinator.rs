@@ -22,6 +22,7 @@ use super::log::Log;
 use super::membership::{Identity, Joiner, Membership, text};
 use super::standby::revoke;
 use super::stored::{Commit, PartitionName, Stored};
+use super::streams::{is_streams, must_overrule, overrule_others};
 use super::takeover::{Mover, log_claim, move_here};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,6 +45,8 @@ pub struct Coordinator {
     pub log: Arc<Log>,
     /// None once it has resigned.
     live: Mutex<Option<Live>>,
+    /// Held during [`overrule_others`].
+    overruling: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -89,7 +92,7 @@ impl Coordinator {
             group.logged.take_if(|_| group.members.is_empty());
             live.groups.insert(name.clone(), group);
         }
-        Self { log, live: Mutex::new(Some(live)) }
+        Self { log, live: Mutex::new(Some(live)), overruling: Default::default() }
     }
 
     /// Every request that is waiting, or comes later, is told to find the coordinator again.
@@ -126,7 +129,9 @@ impl Coordinator {
         can_be_offered_id: bool,
     ) -> Result<JoinGroupResponse, ResponseError> {
         let name = request.group_id.as_str();
-        let Some((read, group)) = self.try_admit(name).await? else { return self.stand_by(request).await };
+        let Some((read, group)) = self.admit_joiner(request).await? else {
+            return self.stand_by(request).await;
+        };
         let joiner = Joiner {
             client_id: client_id.into(),
             new_id: format!("{client_id:.200}-{:032x}", fastrand::u128(..)),
@@ -157,6 +162,23 @@ impl Coordinator {
             confirmed?;
         }
         Ok(response)
+    }
+
+    /// Like [`Self::try_admit`].
+    async fn admit_joiner(
+        &self,
+        request: &JoinGroupRequest,
+    ) -> Result<Option<(Bookmark, Stored)>, ResponseError> {
+        let (name, here) = (request.group_id.as_str(), self.log.client().origin());
+        loop {
+            let admitted = self.try_admit(name).await?;
+            let is_due = self.log.read(name, |group| must_overrule(group, here)) == Some(true);
+            if admitted.is_none() || !is_streams(request) || !is_due {
+                return Ok(admitted);
+            }
+            let _turn = self.overruling.lock().await;
+            overrule_others(&self.log, name).await.map_err(unavailable)?;
+        }
     }
 
     async fn stand_by(&self, request: &JoinGroupRequest) -> Result<JoinGroupResponse, ResponseError> {

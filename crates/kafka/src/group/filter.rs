@@ -4,7 +4,6 @@
 //! names no group. So a consumer asks for this by taking `_group.NAME` as its `client.id`. See journal/313.
 
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::RequestHeader;
 use sennit::{Bookmark, Client};
 use sennit_wire::GROUP_PREFIX;
 
@@ -14,8 +13,8 @@ use super::{Access, authorize, shard_of};
 use crate::broker::Caller;
 use crate::failure::Failure;
 
-pub fn group_named_by(header: &RequestHeader) -> Option<&str> {
-    let name = header.client_id.as_deref()?.strip_prefix(GROUP_PREFIX)?;
+pub fn group_named_by(client_id: &str) -> Option<&str> {
+    let name = client_id.strip_prefix(GROUP_PREFIX)?;
     // Streams extends its `client.id` for each consumer. Those that load state must get every record.
     match name.rsplit_once("-StreamThread-") {
         Some((group, rest)) => rest.strip_suffix("-consumer")?.parse::<u32>().ok().map(|_| group),
@@ -56,10 +55,7 @@ mod tests {
             ("_group.sums-StateUpdater-1-restore-consumer", None),
             ("_group.sums-global-consumer", None),
         ] {
-            assert_eq!(
-                group_named_by(&RequestHeader::default().with_client_id(Some(client_id.into()))),
-                group
-            );
+            assert_eq!(group_named_by(client_id), group);
         }
     }
 }

@@ -12,7 +12,7 @@ use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
 use sennit::kafka_groups::ShardReader;
 use sennit::{Bookmark, Client, Conditions, Entry, Origin, Session, Shard, Stamp};
-use sennit_wire::{GUARD_LEASE, Wire};
+use sennit_wire::{GUARD_LEASE, PerOrigin, Wire};
 use tracing::warn;
 
 use super::roster::{Roster, RosterId};
@@ -116,6 +116,18 @@ impl Log {
     /// Appends an entry that counts for nothing.
     pub async fn mark(&self) -> Result<Stamp> {
         Ok(self.session.append(self.shard, "").await?)
+    }
+
+    /// A place after all that this region had acknowledged or delivered before the call, on any shard, and before all
+    /// that a broker produces afterwards.
+    pub async fn region_end(&self) -> Result<PerOrigin<Stamp>> {
+        self.client().barrier().await?;
+        let (mark, mut end) = (self.mark().await?, PerOrigin::default());
+        for (origin, epoch) in self.client().links(mark).await?.iter() {
+            end[origin] = Stamp::end_of(epoch);
+        }
+        end[mark.origin()] = mark;
+        Ok(end)
     }
 
     fn apply(&self, entry: &Entry) {

@@ -14,6 +14,7 @@
 //! | `coordinator`, `coordinators` | Who holds a shard's groups, and what does it log? |
 //! | `offsets` | What does a commit mean, here and in another region? |
 //! | `filter` | Which records does a group that has moved not need again? |
+//! | `streams` | Whose state counts, once two regions have had a group? |
 
 mod consumer;
 mod coordinator;
@@ -24,6 +25,7 @@ mod membership;
 mod offsets;
 mod standby;
 mod state;
+mod streams;
 mod takeover;
 
 use std::sync::Arc;
@@ -50,6 +52,7 @@ use self::coordinator::Coordinator;
 pub use self::coordinators::Coordinators;
 pub use self::filter::{consumed_by, group_named_by};
 use self::membership::{Identity, refused_join};
+pub use self::streams::Changelog;
 pub use self::takeover::move_group;
 use crate::broker::Caller;
 use crate::frame::Request;

@@ -68,12 +68,13 @@ async fn store(
     coordinator.with_members(group, |members, now| members.admit_commit(who, generation, now))?;
 
     let client = caller.client().await.map_err(unavailable)?;
+    let is_filtered = header.client_id.as_deref().and_then(group_named_by) == Some(group);
     let asked =
         request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
     let prepare = async |(topic, asked): (&TopicName, &OffsetCommitRequestPartition)| {
         let name = (topic.to_string(), asked.partition_index as u32);
         let commit = match last_commit(&client, &coordinator.log, group, &name).await {
-            Ok(last) => prepare(&client, &name, asked, last, group_named_by(header) == Some(group)).await,
+            Ok(last) => prepare(&client, &name, asked, last, is_filtered).await,
             Err(error) => Err(error),
         };
         (name, commit)

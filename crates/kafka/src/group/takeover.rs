@@ -5,15 +5,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use sennit::machine::{Claim, Home, LEASE_WAIT};
 use sennit::{Bookmark, Client, GroupError, Origin, TopicError};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::log::Log;
 use super::stored::Stored;
+use super::streams::seized_term;
 use super::{TOPIC, shard_of};
 
 /// A move takes four steps, and two more for each rival.
 const MAX_STEPS: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long it may take to see that every region has answered a proposal. To doubt that wrongly does no harm.
+const RECOUNT_WAIT: Duration = Duration::from_millis(500);
 /// Beyond their sessions, how long a move waits for members to stop. A change of their coordinator renews those.
 const STOP_MARGIN: Duration = Duration::from_secs(60);
 
@@ -41,7 +44,7 @@ pub async fn move_group(client: &Client, name: &str, by_force: bool) -> Result<(
 pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
     let (client, here) = (log.client(), log.client().origin());
     let home = Home::Region(here);
-    let mut heard = None;
+    let (mut heard, mut is_split) = (None, false);
     for _ in 0..MAX_STEPS {
         let read = log.renew().await?;
         let mut group =
@@ -58,9 +61,14 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
             }
         }
         group.claim = match mover {
-            Mover::OperatorByForce => claim.forced(home),
+            Mover::OperatorByForce => claim.forced(home).in_term(seized_term(claim.term, here)),
             _ if heard != Some(claim) && claim.is_proposed() && claim.home == home => {
-                client.hear_from_regions_in_reach(log.mark().await?).await?;
+                let mark = log.mark().await?;
+                client.hear_from_regions_in_reach(mark).await?;
+                // If all have answered, this waits for nothing more.
+                let awaited = claim.awaited();
+                let all = timeout(RECOUNT_WAIT, client.hear_from(&awaited, Some(mark), Duration::ZERO));
+                is_split = !matches!(all.await, Ok(Ok(())));
                 heard = Some(claim);
                 continue;
             }
@@ -81,6 +89,9 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
             Mover::Client => claim.settled(),
             Mover::Operator => claim.reserved(),
         };
+        if is_split && group.claim.lets_work(here) {
+            group.claim.term = seized_term(claim.term, here);
+        }
         log_claim(log, &read, name, group).await?;
     }
     Err(GroupError::TimedOut.into())

@@ -1,5 +1,6 @@
 //! The log in which brokers keep Kafka's groups, and the places in it at which a trim behind a snapshot must stop.
 
+pub mod overruled;
 pub mod roster;
 pub mod stored;
 

@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime};
 use crate::machine::Claim;
 use crate::{Bookmark, Origin};
 use bytes::Bytes;
-use sennit_wire::Wire;
+use sennit_wire::{Trailing, Wire};
 
+use super::overruled::Overruled;
 use super::roster::RosterPart;
 
 /// A group is deleted once it has had no member and no commit for this long.
@@ -48,6 +49,7 @@ pub struct Stored {
     /// What has this version or a lower one was deleted.
     pub deleted: Version,
     pub commits: BTreeMap<PartitionName, (Version, Commit)>,
+    pub overruled: Trailing<Overruled>,
 }
 
 /// A Lamport timestamp within a term. Of two writes, the higher wins.
@@ -107,7 +109,8 @@ impl Activity {
 
 impl Stored {
     pub fn new(claim: Claim) -> Self {
-        Self { claim, activity: Activity::default(), deleted: Version::default(), commits: BTreeMap::new() }
+        let (activity, deleted, commits, overruled) = Default::default();
+        Self { claim, activity, deleted, commits, overruled }
     }
 
     pub fn without_commits(&self) -> Self {
@@ -130,6 +133,10 @@ impl Stored {
         }
         self.deleted = self.deleted.max(other.deleted);
         self.commits.retain(|_, (version, _)| *version > self.deleted);
+        self.overruled.0.merge(other.overruled.0);
+        if self.overruled.0.version <= self.deleted {
+            self.overruled = Trailing::default();
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -152,6 +159,10 @@ impl Stored {
             part.commits.insert(name.clone(), (*version, commit.clone()));
         }
         parts.push(part);
+        // Release 0.5.0 passes over a record that has this, so it goes without commits.
+        if self.overruled != Trailing::default() {
+            parts.push(Self { overruled: self.overruled.clone(), ..self.without_commits() });
+        }
         parts
     }
 }

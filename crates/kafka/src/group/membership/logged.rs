@@ -54,6 +54,11 @@ impl Membership {
         Roster { encoded: logged.to_bytes(), longest_session }
     }
 
+    /// Those of an encoded roster's members.
+    pub fn client_ids(encoded: Bytes) -> Vec<String> {
+        Logged::from_bytes(encoded).into_iter().flat_map(|it| it.members).map(|it| it.client_id).collect()
+    }
+
     /// Every member counts as heard at `heard_at`, and a rebalance that was under way begins again. None if it is malformed.
     pub fn restore(encoded: Bytes, heard_at: Instant) -> Option<Self> {
         let Logged { is_stable, generation, protocol_type, protocol, leader, members } =
