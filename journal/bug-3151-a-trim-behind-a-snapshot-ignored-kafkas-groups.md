@@ -1,12 +1,6 @@
 # BUG-3151: a trim behind a snapshot ignored Kafka's groups
 
-2027-01-09. Severity: critical. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** A trim behind a snapshot does not wait for a Kafka group that has no commit on any partition of the topic. A commit that was out of range, or before a trim's gap, counts as none. It has no test.
-
-**How to avoid it.** Give a new group a commit before you trim.
+2027-01-09. Severity: critical. Status: fixed.
 
 **How it showed.** A review of the manual's caveats found it. Such a trim stopped at native groups, but deleted records that a Kafka group had yet to commit.
 
@@ -16,8 +10,11 @@
 
 An independent test of that fix lost the records of a partition that had been empty, or that a raise had added. A group with a commit in a topic now holds back its other partitions whole.
 
+A group with no usable commit in a topic still held nothing back. A commit that is out of range now holds its partition whole. A join stores its topics as empty commits, if its token may read them, so they count after a crash too.
+The exception is the throwaway group of a `kafka-console-consumer` that has ended.
+
 The same reader mends a race that was found by reading, and has no test. A broker that began to read a shard of commits during a snapshot could pass over the trim, stop before the snapshot, and find no commit.
 
-**Cost.** Each such trim reads the 16 shards. In a cluster that has had a Kafka group, its token needs `--read _kafka.groups`. An abandoned group holds it back until that is deleted or expires.
+**Cost.** Each such trim reads the 16 shards. In a cluster that has had a Kafka group, its token needs `--read _kafka.groups`. An abandoned group holds it back until that is deleted or expires, and one that never commits does so for as long as it runs.
 
-**Test.** `test_a_trim_behind_a_snapshot_stops_at_a_groups_commit`, and the next test.
+**Test.** `test_a_trim_behind_a_snapshot_stops_at_a_groups_commit`, and the next three tests.

@@ -3,7 +3,7 @@
 import time
 import uuid
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import PATIENCE_S
@@ -31,6 +31,13 @@ def ask_coordinator(ask):
             if error.args[0].code() != KafkaError.NOT_COORDINATOR or time.monotonic() > deadline:
                 raise
         time.sleep(0.1)
+
+
+def commit(bootstrap, group, topic, offsets):
+    """Commits an offset for each partition, as no member."""
+    consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group})
+    consumer.commit(offsets=[TopicPartition(topic, *place) for place in offsets.items()], asynchronous=False)
+    consumer.close()
 
 
 def committed(bootstrap, group, **settings):

@@ -9,7 +9,7 @@ from confluent_kafka import Consumer, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import java_tool
-from members import Member, committed, describe, new_name, poll_for, poll_until, send
+from members import Member, commit, committed, describe, new_name, poll_for, poll_until, send
 from wire import Connection, one_topic, text
 
 OFFSET_COMMIT = 8
@@ -196,31 +196,55 @@ def test_the_commits_of_deleted_topics_take_up_none_of_a_groups_room(own_cluster
         cluster.run("topic", "delete", topic, "--yes")
 
 
-def test_a_trim_behind_a_snapshot_stops_at_a_groups_commit(cluster, topic, tmp_path):
+def left_by_a_trim(cluster, topic):
+    """Saves a snapshot at the topic's end, and trims behind it."""
+    bookmark = cluster.folder / new_name()
+    cluster.read(topic, "--bookmark", bookmark)
+    cluster.run("snapshot", "save", topic, "--bookmark", bookmark, stdin="state")
+    cluster.run("snapshot", "trim", topic, "--topic", topic)
+    return [int(entry["data"]) for entry in cluster.read(topic, "--from", "oldest")]
+
+
+def test_a_trim_behind_a_snapshot_stops_at_a_groups_commit(cluster, topic):
     """BUG-3151."""
-    group, bookmark = new_name(), tmp_path / "bookmark"
+    group = new_name()
     send(cluster.bootstrap(), topic, range(10))
     consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": group})
     consumer.commit(offsets=[TopicPartition(topic, 0, 4)], asynchronous=False)
     consumer.close()
-    cluster.read(topic, "--bookmark", bookmark)
-    cluster.run("snapshot", "save", topic, "--bookmark", bookmark, stdin="state")
-    cluster.run("snapshot", "trim", topic, "--topic", topic)
-    assert [int(entry["data"]) for entry in cluster.read(topic, "--from", "oldest")] == list(range(4, 10))
+    assert left_by_a_trim(cluster, topic) == list(range(4, 10))
 
 
-def test_a_trim_behind_a_snapshot_spares_a_partition_that_a_group_has_yet_to_commit_on(cluster, tmp_path):
+def test_a_trim_behind_a_snapshot_spares_a_partition_that_a_group_has_yet_to_commit_on(cluster):
     """BUG-3151."""
-    topic, bookmark = cluster.create_topic(2), tmp_path / "bookmark"
+    topic = cluster.create_topic(2)
     for partition in range(2):
         cluster.run("append", "--shard", f"{topic}/{partition}", partition)
     consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": new_name()})
     consumer.commit(offsets=[TopicPartition(topic, 0, 1)], asynchronous=False)
     consumer.close()
-    cluster.read(topic, "--bookmark", bookmark)
-    cluster.run("snapshot", "save", topic, "--bookmark", bookmark, stdin="state")
-    cluster.run("snapshot", "trim", topic, "--topic", topic)
-    assert [entry["data"] for entry in cluster.read(topic, "--from", "oldest")] == ["1"]
+    assert left_by_a_trim(cluster, topic) == [1]
+
+
+@pytest.mark.parametrize("prefix", ["", "_merged."])
+def test_a_trim_behind_a_snapshot_waits_for_a_group_that_has_only_subscribed(cluster, prefix):
+    """BUG-3151."""
+    east, topic, group = cluster.bootstrap(), cluster.create_settled_topic(), new_name()
+    send(east, topic, range(3))
+    member = Member(east, prefix + topic, group, **{"enable.auto.commit": False})
+    poll_until(lambda: member.partitions, member)
+    assert left_by_a_trim(cluster, topic) == [0, 1, 2]
+    member.close()
+    assert (left_by_a_trim(cluster, topic), committed(east, group)) == ([0, 1, 2], {})
+    commit(east, group, prefix + topic, {0: 2})
+    assert left_by_a_trim(cluster, topic) == [2]
+
+
+def test_a_trim_behind_a_snapshot_waits_for_a_group_whose_commit_is_out_of_range(cluster, topic):
+    """BUG-3151."""
+    send(cluster.bootstrap(), topic, range(3))
+    commit(cluster.bootstrap(), new_name(), topic, {0: 99})
+    assert left_by_a_trim(cluster, topic) == [0, 1, 2]
 
 
 def test_a_commit_of_version_1_is_stored(own_cluster):

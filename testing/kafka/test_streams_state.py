@@ -9,7 +9,7 @@ import pytest
 from confluent_kafka import Consumer, KafkaError, TopicPartition
 
 from clients import PATIENCE_S
-from members import committed, poll_until, send
+from members import commit, committed, poll_until, send
 from test_group_regions import JOIN_GROUP, TWO_REGIONS
 from wire import Connection, text
 
@@ -23,12 +23,6 @@ def join_and_leave(address, group="sums"):
     assert joined.take("ihi")[1] == 0
     _, _, member = (joined.read(joined.take("h")[0]).decode() for _ in range(3))
     assert broker.call(LEAVE_GROUP, 0, text(group) + text(member)).take("h") == (0,)
-
-
-def commit(address, topic, offsets):
-    consumer = Consumer({"bootstrap.servers": address, "group.id": "sums"})
-    consumer.commit(offsets=[TopicPartition(topic, *place) for place in offsets.items()], asynchronous=False)
-    consumer.close()
 
 
 def fetched(address, topic=CHANGELOG, client="one-StateUpdater-1-restore-consumer"):
@@ -57,17 +51,17 @@ def test_a_forced_move_overrules_the_old_homes_later_changelog_and_commits(regio
     join_and_leave(east, "sums-v2")
     join_and_leave(east)
     send(east, CHANGELOG, [1])
-    commit(east, topic, {0: 1, 1: 1})
+    commit(east, "sums", topic, {0: 1, 1: 1})
     poll_until(lambda: committed(far, "sums"))
 
     cluster.run("fault", "split", "east", "far")
     for changelog in CHANGELOG, NEIGHBOURS_CHANGELOG:
         send(east, changelog, [2])
-    commit(east, topic, {0: 2, 1: 2, 2: 2})
+    commit(east, "sums", topic, {0: 2, 1: 2, 2: 2})
     cluster.run("group", "move", "sums", "--kafka", "--region", "far", "--force")
     join_and_leave(far)
     send(far, CHANGELOG, [3])
-    commit(far, topic, {0: 3})
+    commit(far, "sums", topic, {0: 3})
     cluster.run("fault", "heal")
     for address in east, far:
         poll_until(lambda address=address: sorted(fetched(address, client="audit")) == [1, 2, 3])
@@ -88,7 +82,7 @@ def test_of_two_regions_that_begin_a_program_in_a_split_only_the_winners_state_c
         join_and_leave(address)
         for number in numbers:
             send(address, CHANGELOG, [number])
-            commit(address, topic, {0: number})
+            commit(address, "sums", topic, {0: number})
     cluster.run("fault", "heal")
     poll_until(lambda: len(fetched(east, client="audit")) == len(fetched(far, client="audit")) == 4)
     assert fetched(east) == fetched(far) == [1]

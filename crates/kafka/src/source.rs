@@ -3,17 +3,14 @@
 //! `_merged.orders__payments` has one partition, which holds all shards of those topics in the region's order. Kafka's
 //! clients buffer each partition apart, so only this gives them every cause before its effect across topics.
 
-use std::collections::BTreeSet;
-
 use kafka_protocol::ResponseError;
+use sennit::kafka_groups::topics_under;
 use sennit::{Bookmark, Client, Shard, ShardSet, Stamp, Topic, TopicError};
 use sennit_wire::{BookmarkPart, MAX_ENTRY_SHARDS, MERGED_PREFIX, difference, union};
 
 use crate::failure::Failure;
 use crate::group::Changelog;
 use crate::partition::{Partition, offset_base};
-
-const SEPARATOR: &str = "__";
 
 pub struct Source {
     /// Ascending, as of the lookup. To read or count, use [`Self::sets`].
@@ -34,7 +31,7 @@ pub fn is_merged(name: &str) -> bool {
 
 impl Source {
     pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
-        let Some(names) = name.strip_prefix(MERGED_PREFIX) else {
+        if !is_merged(name) {
             let Partition { topic, shard } = Partition::find(client, name, index).await?;
             let base = offset_base(&topic);
             return Ok(Self {
@@ -44,12 +41,12 @@ impl Source {
                 consumed: None,
                 changelog: None,
             });
-        };
+        }
         if index != 0 {
             return Err(TopicError::NoSuchShard { name: name.into(), shards: 1 }.into());
         }
         let mut merged = Vec::new();
-        for name in BTreeSet::from_iter(names.split(SEPARATOR)) {
+        for name in topics_under(name) {
             let topic = client.topic(name).await?;
             if !topic.is_settled() {
                 // It may yet gain shards, whose entries an open reader would neither get nor number.

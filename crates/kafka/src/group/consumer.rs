@@ -8,11 +8,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes};
+use kafka_protocol::messages::JoinGroupRequest;
 
 const PROTOCOL_TYPE: &str = "consumer";
 
 /// Some partitions of each of some topics.
 type Work<'a> = BTreeMap<&'a [u8], BTreeSet<i32>>;
+
+pub fn subscribed_topics(request: &JoinGroupRequest) -> BTreeSet<&str> {
+    let protocols = request.protocols.iter().filter(|_| request.protocol_type.as_str() == PROTOCOL_TYPE);
+    let names = protocols.filter_map(|protocol| topics(&protocol.metadata)).flatten();
+    names.filter_map(|name| str::from_utf8(name).ok()).collect()
+}
 
 /// Whether two subscriptions name the same topics. Any that is not understood must be the same in full.
 pub fn has_same_topics(protocol_type: &str, one: &[u8], other: &[u8]) -> bool {

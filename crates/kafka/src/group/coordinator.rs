@@ -21,7 +21,7 @@ use tracing::{debug, warn};
 use super::log::Log;
 use super::membership::{Identity, Joiner, Membership, text};
 use super::standby::revoke;
-use super::stored::{Commit, PartitionName, Stored};
+use super::stored::{Commit, PartitionName, SUBSCRIBED, Stored};
 use super::streams::{is_streams, must_overrule, overrule_others};
 use super::takeover::{Mover, log_claim, move_here};
 
@@ -125,6 +125,7 @@ impl Coordinator {
     pub async fn join(
         &self,
         request: &JoinGroupRequest,
+        topics: &BTreeSet<&str>,
         client_id: &str,
         can_be_offered_id: bool,
     ) -> Result<JoinGroupResponse, ResponseError> {
@@ -132,6 +133,7 @@ impl Coordinator {
         let Some((read, group)) = self.admit_joiner(request).await? else {
             return self.stand_by(request).await;
         };
+        let subscriptions = self.new_subscriptions(name, topics);
         let joiner = Joiner {
             client_id: client_id.into(),
             new_id: format!("{client_id:.200}-{:032x}", fastrand::u128(..)),
@@ -146,7 +148,7 @@ impl Coordinator {
             }
             let LiveGroup { members, .. } =
                 live.groups.entry(name.into()).or_insert_with(|| LiveGroup::new(Membership::default()));
-            (members.join(request, joiner, Instant::now())?, self.attendance(group, members))
+            (members.join(request, joiner, Instant::now())?, self.enrolment(group, members, subscriptions))
         };
         if let Some(change) = change {
             self.log.write(&read, name, &change).await.map_err(unavailable)?;
@@ -162,6 +164,31 @@ impl Coordinator {
             confirmed?;
         }
         Ok(response)
+    }
+
+    /// Those that the log lacks. A group that has no room for them can still work on the topics that it has.
+    fn new_subscriptions(&self, name: &str, topics: &BTreeSet<&str>) -> BTreeMap<PartitionName, Commit> {
+        let mut new =
+            BTreeMap::from_iter(topics.iter().map(|it| (((*it).into(), SUBSCRIBED), Commit::default())));
+        self.log.read(name, |group| new.retain(|key, _| !group.commits.contains_key(key)));
+        if new.is_empty() || self.has_room(name, &new) { new } else { BTreeMap::new() }
+    }
+
+    /// What must be logged of a join.
+    fn enrolment(
+        &self,
+        mut group: Stored,
+        members: &Membership,
+        subscriptions: BTreeMap<PartitionName, Commit>,
+    ) -> Option<Stored> {
+        if subscriptions.is_empty() || members.is_empty() {
+            return self.attendance(group, members);
+        }
+        let version = self.log.next_version(group.claim.term);
+        group.commits = subscriptions.into_iter().map(|(key, empty)| (key, (version, empty))).collect();
+        group.activity.set_busy(version);
+        group.activity.protocol_type = members.protocol_type().into();
+        Some(group)
     }
 
     /// Like [`Self::try_admit`].

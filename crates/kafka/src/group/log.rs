@@ -17,7 +17,7 @@ use tracing::warn;
 
 use super::roster::{Roster, RosterId};
 use super::state::State;
-use super::stored::{Commit, PartitionName, Record, Stored, Version};
+use super::stored::{Commit, PartitionName, Record, SUBSCRIBED, Stored, Version};
 use crate::source::Source;
 
 const TAG: &str = "coordinator";
@@ -156,7 +156,7 @@ impl Log {
     }
 
     pub fn last_commit(&self, group: &str, partition: &PartitionName) -> Option<(Version, Commit)> {
-        self.read(group, |group| group.commits.get(partition).cloned()).flatten()
+        self.read(group, |group| group.commits.get(partition).cloned())?.filter(|_| partition.1 != SUBSCRIBED)
     }
 
     pub fn bytes(&self) -> usize {

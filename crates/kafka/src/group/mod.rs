@@ -43,10 +43,10 @@ use kafka_protocol::messages::{
     JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse, ListGroupsRequest,
     ListGroupsResponse, RequestHeader, SyncGroupRequest, SyncGroupResponse,
 };
-use sennit::kafka_groups::{roster, stored};
+use sennit::kafka_groups::{roster, stored, topics_under};
 use sennit::{KeyHash, Shard, TopicId};
 pub use sennit_gateway::KAFKA_GROUPS_TOPIC as TOPIC;
-use sennit_wire::{GROUP_PREFIX, KAFKA_GROUPS_SHARDS as SHARDS, ShardRanges};
+use sennit_wire::{GROUP_PREFIX, KAFKA_GROUPS_SHARDS as SHARDS, MAX_TOPIC_NAME_BYTES, ShardRanges};
 
 use self::coordinator::Coordinator;
 pub use self::coordinators::Coordinators;
@@ -175,7 +175,14 @@ async fn join(
 ) -> Result<JoinGroupResponse, ResponseError> {
     let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
     let can_be_offered_id = header.request_api_version >= 4;
-    coordinator.join(&request, header.client_id.as_deref().unwrap_or_default(), can_be_offered_id).await
+    // A subscription holds back trims, so it counts only for a reader of the whole topic, as a native group's does.
+    let granted = &caller.credentials.authorization.grants.read;
+    let may_read = |topic: &str| TopicId::of(topic).is_ok_and(|id| granted.contains_topic(id));
+    let mut topics = consumer::subscribed_topics(&request);
+    topics.retain(|name| name.len() <= MAX_TOPIC_NAME_BYTES && topics_under(name).into_iter().all(may_read));
+    coordinator
+        .join(&request, &topics, header.client_id.as_deref().unwrap_or_default(), can_be_offered_id)
+        .await
 }
 
 async fn sync(caller: &Caller, request: SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {

@@ -177,7 +177,7 @@ async fn load(
                 topic.partition_indexes.iter().map(|index| (topic.name.to_string(), *index as u32))
             })
             .collect(),
-        None => log.read(group, |it| it.commits.keys().cloned().collect()).unwrap_or_default(),
+        None => log.read(group, |it| it.committed_partitions().cloned().collect()).unwrap_or_default(),
     };
     names.sort_unstable();
     names.dedup();

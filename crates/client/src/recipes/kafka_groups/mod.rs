@@ -4,17 +4,21 @@ pub mod overruled;
 pub mod roster;
 pub mod stored;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, Wire, difference, union};
+use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, MERGED_PREFIX, Wire, difference, union};
 
 use self::stored::{Record, Stored};
 use crate::machine::Follow;
 use crate::offsets::despite_trims;
 use crate::{
-    Bookmark, Client, Entry, ReadError, Reader, Session, Shard, SnapshotError, Start, TopicError, Until,
+    Bookmark, Client, Entry, ReadError, Reader, Session, Shard, SnapshotError, Start, TopicError, TopicId,
+    Until,
 };
+
+/// `kafka-console-consumer` makes up such a name for each run, and commits nothing under it.
+const CONSOLE_PREFIX: &str = "console-consumer-";
 
 /// Reads one shard of that log. Its coordinator replaces old records by writing them again, and then trims them.
 pub struct ShardReader {
@@ -67,17 +71,13 @@ impl Client {
             ReadError::Forbidden => SnapshotError::GroupForbidden(KAFKA_GROUPS_TOPIC.into()),
             error => SnapshotError::Group { name: KAFKA_GROUPS_TOPIC.into(), error: error.into() },
         })?;
+        let ids = self.topics().await?.iter().map(|topic| (topic.name().into(), topic.id())).collect();
         for (name, group) in shards.into_iter().flatten() {
-            let mut place = wanted.clone();
-            let commits = Vec::from_iter(group.commits.values().filter_map(|(_, it)| it.decode_bookmark()));
-            for committed in &commits {
-                place.rewind_to(committed);
+            if name.starts_with(CONSOLE_PREFIX) && !group.activity.is_busy() && !group.has_committed() {
+                continue;
             }
-            // It has had nothing of its topics' other partitions, which were empty, or have been added since.
-            let committed = union(commits.iter().flat_map(|it| it.shards.iter().copied()));
-            let topics = union(committed.iter().filter_map(|(first, _)| Some(first.topic()?.shard_range())));
-            let unread = BookmarkPart { shards: difference(&topics, &committed), ..BookmarkPart::default() };
-            place.rewind_to(&Bookmark::new(wanted.cluster, unread));
+            let mut place = wanted.clone();
+            rewind_to_group(&mut place, &group, &ids);
             if place.covers(&wanted) {
                 continue;
             }
@@ -89,6 +89,30 @@ impl Client {
             behind.push(name);
         }
         Ok(behind)
+    }
+}
+
+/// The topics that a Kafka consumer reads under a name. A merged topic, such as `_merged.orders__payments`, has several.
+pub fn topics_under(name: &str) -> BTreeSet<&str> {
+    name.strip_prefix(MERGED_PREFIX).map_or([name].into(), |names| names.split("__").collect())
+}
+
+/// A group has had nothing of any partition of its topics for which it has no bookmark.
+fn rewind_to_group(place: &mut Bookmark, group: &Stored, ids: &BTreeMap<String, TopicId>) {
+    let commits = Vec::from_iter(group.commits.iter().map(|((name, _), (_, commit))| (name, commit)));
+    for commits in commits.chunk_by(|one, other| one.0 == other.0) {
+        let (mut topics, mut committed) = (Vec::<TopicId>::new(), Vec::new());
+        for (name, commit) in commits {
+            let Some(bookmark) = commit.decode_bookmark() else {
+                topics.extend(topics_under(name).into_iter().filter_map(|name| ids.get(name)));
+                continue;
+            };
+            place.rewind_to(&bookmark);
+            topics.extend(bookmark.shards.iter().filter_map(|(first, _)| first.topic()));
+            committed.extend(bookmark.shards);
+        }
+        let shards = difference(&union(topics.iter().map(|it| it.shard_range())), &union(committed));
+        place.rewind_to(&Bookmark::new(place.cluster, BookmarkPart { shards, ..BookmarkPart::default() }));
     }
 }
 

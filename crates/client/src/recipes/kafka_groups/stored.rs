@@ -42,6 +42,10 @@ pub enum Record {
 /// A topic's name, and the index of one of its partitions.
 pub type PartitionName = (String, u32);
 
+/// No partition has this index. An empty commit there says that a member has subscribed to the topic, and so holds back
+/// trims until the group has real commits. It is merged, limited and deleted like those.
+pub const SUBSCRIBED: u32 = u32::MAX;
+
 #[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Stored {
     pub claim: Claim,
@@ -68,7 +72,7 @@ pub struct Activity {
     pub protocol_type: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Wire)]
+#[derive(Clone, Debug, Default, PartialEq, Wire)]
 pub struct Commit {
     /// It holds only in the region that committed it.
     pub offset: u64,
@@ -119,6 +123,14 @@ impl Stored {
 
     pub fn is_deleted(&self) -> bool {
         self.activity.version <= self.deleted
+    }
+
+    pub fn committed_partitions(&self) -> impl Iterator<Item = &PartitionName> {
+        self.commits.keys().filter(|(_, index)| *index != SUBSCRIBED)
+    }
+
+    pub fn has_committed(&self) -> bool {
+        self.committed_partitions().next().is_some()
     }
 
     pub fn merge(&mut self, other: Self) {
