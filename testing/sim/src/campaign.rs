@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use crate::{Outcome, Recipe, Tally, Verdict, run_seed};
 
 /// A shorter campaign may miss a recipe by chance.
 const MIN_SEEDS_FOR_EVERY_RECIPE: u64 = 1000;
+
+/// In real time. A seed takes a few seconds, unless some node or client spins.
+const SEED_LIMIT: Duration = Duration::from_secs(900);
 
 /// What came of many seeds. It does not depend on how they were shared out.
 #[derive(Debug, Default)]
@@ -41,7 +45,7 @@ pub fn run_seeds(
     let next = || seeds.lock().expect("nothing panicked").as_mut()?.next();
     let work = || {
         while let Some(seed) = next() {
-            let outcome = run_seed(seed, false);
+            let outcome = unless_it_spins(seed, SEED_LIMIT, |seed| run_seed(seed, false));
             let mut campaign = campaign.lock().expect("nothing panicked");
             campaign.seeds += 1;
             campaign.tally.add(&outcome.tally);
@@ -57,6 +61,19 @@ pub fn run_seeds(
     };
     thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
     campaign.into_inner().expect("nothing panicked")
+}
+
+/// Fails the seed at the limit. Its thread cannot be stopped, and runs until the process ends.
+fn unless_it_spins(seed: u64, limit: Duration, run: fn(u64) -> Outcome) -> Outcome {
+    let (sender, outcome) = mpsc::channel();
+    thread::spawn(move || sender.send(run(seed)).ok());
+    outcome.recv_timeout(limit).unwrap_or_else(|_| Outcome {
+        seed,
+        choices: String::new(),
+        verdict: Verdict::Failed(format!("it gave no verdict within {limit:?}, so it probably spins")),
+        tally: Tally::default(),
+        trace: String::new(),
+    })
 }
 
 impl fmt::Display for Campaign {
@@ -76,5 +93,20 @@ impl fmt::Display for Campaign {
             write!(f, " {} more met open bugs.", self.traced.len())?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_that_never_ends_is_named_and_fails() {
+        let outcome = unless_it_spins(7, Duration::from_millis(1), |_| {
+            loop {
+                thread::park();
+            }
+        });
+        assert_eq!((outcome.seed, outcome.verdict.is_failure()), (7, true));
     }
 }

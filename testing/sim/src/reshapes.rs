@@ -389,6 +389,7 @@ impl Reshapes {
     }
 
     fn judge(mut self) -> u64 {
+        self.outwait(|world| world.has_stall().then(|| "a stall goes on".into()));
         self.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
         let settled_at = self.world.now() + ms(2000);
         self.outwait(|world| (world.now() < settled_at).then(String::new));

@@ -62,6 +62,7 @@ pub(super) struct Network {
     links: Vec<Link>,
     held: Vec<Envelope>,
     pub last_connection: u64,
+    stalled_until: Time,
 }
 
 #[derive(Clone, Default)]
@@ -74,7 +75,7 @@ struct Link {
 impl Network {
     pub fn new(nodes: usize) -> Self {
         let (cuts, faults, links) = (BTreeMap::new(), BTreeMap::new(), vec![Link::default(); nodes * nodes]);
-        Self { cuts, faults, links, held: Vec::new(), last_connection: 0 }
+        Self { cuts, faults, links, held: Vec::new(), last_connection: 0, stalled_until: Time::default() }
     }
 
     pub fn is_cut(&self, from: Party, to: Party) -> bool {
@@ -106,6 +107,12 @@ impl World {
         let until = self.now + duration;
         let latest = &mut self.link(from, to).arrivals[channel as usize];
         *latest = until.max(*latest);
+        self.network.stalled_until = until.max(self.network.stalled_until);
+    }
+
+    /// Whether a connection is still held up. No heal ends that early, since its messages are on their way.
+    pub(crate) fn has_stall(&self) -> bool {
+        self.now < self.network.stalled_until
     }
 
     /// The one-way links between regions that are cut.
