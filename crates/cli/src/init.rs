@@ -1,12 +1,13 @@
 //! `sennit init`, `sennit restore` and `sennit add-node`: the certificates and configs of a real cluster.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
 use sennit::status::SettingsStatus;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
-use sennit_node::restore::{RegionPoint, RestoreOptions, restore};
+use sennit_node::restore::{RegionPoint, RestoreOptions, Restored, restore};
 use sennit_wire::Cluster;
 
 use crate::progress::Progress;
@@ -88,48 +89,59 @@ impl Restore {
             accepts_loss: *accept_loss,
         };
         let mut progress = Progress::start();
-        let restored = restore(&options, |copied, total| {
+        let show_progress = |copied, total: u64| {
             progress.report(format!("copied {copied} of {total} records ({}%)", 100 * copied / total.max(1)));
-        })?;
-        println!("Restored from {}'s backup, to this causally consistent point:", restored.source);
-        for RegionPoint { region, epoch, entries, newest_entry_ms } in &restored.point {
-            let newest =
-                humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(*newest_entry_ms));
-            let newest =
-                if *newest_entry_ms > 0 { format!(", the newest at {newest}") } else { String::new() };
-            println!("  {region}: {entries} entries, through epoch {epoch}{newest}");
-        }
-        for lost in &restored.losses {
-            println!("  the bucket has lost {lost}");
-        }
-        let rewound = &restored.rewound;
-        for topic in &rewound.undone_topics {
-            println!("  topic {topic} was created, changed or deleted after that point, and that is undone");
-        }
-        for shard in &rewound.undone_trims {
-            println!("  shard {shard} has entries again that the old cluster had trimmed");
-        }
-        for shard in &restored.overtaken {
-            println!(
-                "  shard {shard} lacks entries that were trimmed after that point, and that the bucket does not have"
-            );
-        }
-        if rewound.is_undated || !rewound.lacking.is_empty() {
-            let cause = if rewound.is_undated { "is from release 0.5 or earlier" } else { "has lost files" };
-            eprintln!(
-                "This backup {cause}, so it does not say when topics, retention and trims were changed. Those may be \
-                 as of another time than that point. Check any topic that was deleted or given a shorter retention."
-            );
-        }
-        let settings = SettingsStatus::new(&restored.settings, "{region}");
-        eprintln!("{} has the retention that it had: {settings}", restored.source);
-        if restored.point.len() > 1 {
-            eprintln!("Every other region keeps everything, until `sennit admin set` gives it a retention.");
-        }
+        };
+        let restored = restore(&options, show_progress, print_point)?;
         print_next_steps(dir, &restored.cluster);
         eprintln!("  sennit status --wait 60    # its regions are founded already");
         Ok(())
     }
+}
+
+fn print_point(restored: &Restored) -> io::Result<()> {
+    writeln!(io::stdout(), "Restored from {}'s backup, to this causally consistent point:", restored.source)?;
+    for RegionPoint { region, epoch, entries, newest_entry_ms } in &restored.point {
+        let newest = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(*newest_entry_ms));
+        let newest = if *newest_entry_ms > 0 { format!(", the newest at {newest}") } else { String::new() };
+        writeln!(io::stdout(), "  {region}: {entries} entries, through epoch {epoch}{newest}")?;
+    }
+    for lost in &restored.losses {
+        writeln!(io::stdout(), "  the bucket has lost {lost}")?;
+    }
+    let rewound = &restored.rewound;
+    for topic in &rewound.undone_topics {
+        writeln!(
+            io::stdout(),
+            "  topic {topic} was created, changed or deleted after that point, and that is undone"
+        )?;
+    }
+    for shard in &rewound.undone_trims {
+        writeln!(io::stdout(), "  shard {shard} has entries again that the old cluster had trimmed")?;
+    }
+    for shard in &restored.overtaken {
+        writeln!(
+            io::stdout(),
+            "  shard {shard} lacks entries that were trimmed after that point, and that the bucket does not have"
+        )?;
+    }
+    if rewound.is_undated || !rewound.lacking.is_empty() {
+        let cause = if rewound.is_undated { "is from release 0.5 or earlier" } else { "has lost files" };
+        writeln!(
+            io::stderr(),
+            "This backup {cause}, so it does not say when topics, retention and trims were changed. Those may be \
+                 as of another time than that point. Check any topic that was deleted or given a shorter retention."
+        )?;
+    }
+    let settings = SettingsStatus::new(&restored.settings, "{region}");
+    writeln!(io::stderr(), "{} has the retention that it had: {settings}", restored.source)?;
+    if restored.point.len() > 1 {
+        writeln!(
+            io::stderr(),
+            "Every other region keeps everything, until `sennit admin set` gives it a retention."
+        )?;
+    }
+    Ok(())
 }
 
 fn print_next_steps(dir: &Path, cluster: &Cluster) {

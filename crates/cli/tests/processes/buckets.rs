@@ -190,6 +190,17 @@ async fn a_restore_that_is_run_again_uploads_only_what_is_missing() {
     assert_eq!((&after[0].0, &after[1..]), (&before[0].0, &before[1..]));
 }
 
+/// BUG-3602. The operator must learn its point, and what it lacks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_ends_before_its_report_can_be_run_again() {
+    let folder = Scratch::new();
+    let (shell, restore) = (folder.shell(), fail_a_restore(&folder).await);
+    let (_, closed) = std::io::pipe().unwrap();
+    let mut command = shell.command(restore);
+    assert!(!command.stdout(closed).stderr(std::process::Stdio::null()).status().await.unwrap().success());
+    assert!(shell.run(restore).await.succeeds().contains("east: 1 entries"));
+}
+
 /// Runs a restore that fails after it has copied everything, and returns its command.
 async fn fail_a_restore(folder: &Scratch) -> &'static str {
     let (shell, rig) = (folder.shell(), backed_up_to_a_folder(folder).await);

@@ -81,8 +81,13 @@ pub struct RegionPoint {
     pub newest_entry_ms: u64,
 }
 
-/// `progress` is told how many records have been copied, and how many there are.
-pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Result<Restored, NodeError> {
+/// `progress` is told how many records have been copied, and how many there are. `report` is called while the restore
+/// can still be run again, so that no crash keeps its point and its losses from the operator.
+pub fn restore(
+    options: &RestoreOptions,
+    progress: impl FnMut(u64, u64),
+    report: impl FnOnce(&Restored) -> io::Result<()>,
+) -> Result<Restored, NodeError> {
     let RestoreOptions { from, source, bucket, folder, regions, accepts_loss } = *options;
     let old = open(from)?;
     let mut backup = Backup::read_all(&*old).and_then(|all| choose(all, source)).map_err(about(from))?;
@@ -134,11 +139,6 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams, &settings));
         seeded.map_err(|cause| NodeError::Unwritable { path, cause })?;
     }
-    // Were a power cut to bring it back, running this again would wipe nodes that had since taken appends.
-    let finished = fs::remove_file(&unfinished).and_then(|()| sync_folder_of(&unfinished));
-    finished.map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
-    fs::remove_file(folder.join(ID_FILE)).ok();
-    fs::remove_file(folder.join(VERIFIED_FILE)).ok();
     let point = |(origin, region): (Origin, &Region)| {
         let own =
             || streams.iter().filter(|(stream, _)| stream.origin == origin).map(|(_, restored)| restored);
@@ -162,7 +162,7 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     });
     let losses = Vec::from_iter(losses.into_iter().chain(accepted));
     let (rewound, losses) = (plan.rewound().clone(), describe(&losses, plan.backup()));
-    Ok(Restored {
+    let restored = Restored {
         rewound,
         losses,
         source: region_of(plan.backup()).into(),
@@ -170,7 +170,15 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         point,
         overtaken,
         cluster,
-    })
+    };
+    let unreported = |cause| format!("the restore cannot print its report ({cause}), so run it again");
+    report(&restored).map_err(|cause| NodeError::mistake(folder, unreported(cause)))?;
+    // Were a power cut to bring it back, running this again would wipe nodes that had since taken appends.
+    let finished = fs::remove_file(&unfinished).and_then(|()| sync_folder_of(&unfinished));
+    finished.map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
+    fs::remove_file(folder.join(ID_FILE)).ok();
+    fs::remove_file(folder.join(VERIFIED_FILE)).ok();
+    Ok(restored)
 }
 
 /// Reads the whole backup, and ends each stream before its first loss. Returns all the losses.
