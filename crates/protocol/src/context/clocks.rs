@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::NodeId;
+use sennit_wire::{Lane, NodeId};
 
 use super::NodeContext;
 use crate::messages::Now;
@@ -34,14 +34,30 @@ impl NodeContext {
     /// The time to give a record: this node's, unless most of the region's clocks are far behind that. A time from next
     /// year would stop reads from a time until then.
     pub fn checked_wall_ms(&self) -> u64 {
+        self.checked(self.clocks.wall_ms)
+    }
+
+    /// The time against which a lane's entries are aged. It is by the clock that dates them, so that skew is not lag.
+    pub fn heads_wall_ms(&self, lane: Lane) -> u64 {
+        let head = self.map.placement(lane).and_then(|it| self.clocks.others.get(&it.head().node));
+        self.checked(head.map_or(self.clocks.wall_ms, |read| self.wall_ms_since(read)))
+    }
+
+    pub fn steady_ms(&self) -> u64 {
+        Duration::from_nanos(self.now.0).as_millis() as u64
+    }
+
+    fn checked(&self, wall_ms: u64) -> u64 {
         let others = self.clocks.others.iter().filter(|(node, _)| !self.map.is_forgotten(**node));
-        let others =
-            others.map(|(_, read)| read.wall_ms.saturating_add((self.now - read.time).as_millis() as u64));
-        let is_far_behind = |theirs: &u64| {
-            Duration::from_millis(self.clocks.wall_ms.saturating_sub(*theirs)) > MAX_CLOCK_SKEW
-        };
-        let mut behind = Vec::from_iter(others.filter(is_far_behind));
+        let all = others.map(|(_, read)| self.wall_ms_since(read)).chain([self.clocks.wall_ms]);
+        let is_far_behind =
+            |theirs: &u64| Duration::from_millis(wall_ms.saturating_sub(*theirs)) > MAX_CLOCK_SKEW;
+        let mut behind = Vec::from_iter(all.filter(is_far_behind));
         behind.sort_unstable();
-        behind.get(self.map.present_nodes().count() / 2).copied().unwrap_or(self.clocks.wall_ms)
+        behind.get(self.map.present_nodes().count() / 2).copied().unwrap_or(wall_ms)
+    }
+
+    fn wall_ms_since(&self, read: &Now) -> u64 {
+        read.wall_ms.saturating_add((self.now - read.time).as_millis() as u64)
     }
 }

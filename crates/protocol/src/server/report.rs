@@ -47,7 +47,8 @@ impl Server {
         let ctx = &self.ctx;
         let admitted = RemoteRegions::admitted_within_reach(ctx);
         let is_late = |replica: &Replica| {
-            replica.log().state.entry_times.oldest_age(admitted, ctx.clocks.wall_ms) > MAX_LAG_FOR_BALANCE
+            replica.log().state.entry_times.oldest_age(admitted, ctx.heads_wall_ms(replica.log().lane))
+                > MAX_LAG_FOR_BALANCE
         };
         ctx.flow.scheduler.inbound_backlog_bytes > MAX_BACKLOG_FOR_BALANCE_BYTES
             || self.replicas.iter().filter(|it| it.as_head().is_some()).any(is_late)
@@ -123,7 +124,7 @@ impl Server {
             last_accepted: self.accepted_damage.last_filled(replica.log().lane),
             damaged: losses(replica.log().lane),
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
-            unshipped: replica.log().state.entry_times.report(admitted_by_all, ctx.clocks.wall_ms),
+            unshipped: replica.log().unshipped(ctx, admitted_by_all),
             ..replica.report(ctx)
         };
         Report {

@@ -7,6 +7,7 @@
 //!
 //! See journal/77.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sennit_wire::{Epoch, StreamState, UnshippedReport, Wire};
@@ -85,6 +86,21 @@ impl EntryTimes {
             .iter()
             .map(describe)
             .collect()
+    }
+
+    /// Joins two reports of one lane, so that each entry has the greater of its ages. `dated` must cover every entry.
+    pub fn oldest_of(dated: &[UnshippedReport], seen: &[UnshippedReport]) -> Vec<UnshippedReport> {
+        let mut joined = Vec::<UnshippedReport>::new();
+        for through in BTreeSet::from_iter(dated.iter().chain(seen).map(|it| it.through)) {
+            let span_in = |spans: &[UnshippedReport]| {
+                spans.get(spans.partition_point(|it| it.through < through)).copied()
+            };
+            let Some(UnshippedReport { age_ms, entries_before, .. }) = span_in(dated) else { break };
+            let age_ms = span_in(seen).map_or(age_ms, |it| it.age_ms.max(age_ms));
+            joined.pop_if(|it| (it.age_ms, it.entries_before) == (age_ms, entries_before));
+            joined.push(UnshippedReport { through, age_ms, entries_before });
+        }
+        joined
     }
 }
 

@@ -45,6 +45,7 @@ pub(crate) use self::cluster_map::{
     ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Placement, RegionUuids, ReplicaSet,
 };
 pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterName};
+pub(crate) use self::entry_times::EntryTimes;
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
 pub(crate) use self::hard_state::{
     Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots,

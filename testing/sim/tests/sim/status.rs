@@ -51,6 +51,42 @@ fn assert_lag_ends(mut world: World) {
     world.finish();
 }
 
+/// BUG-3600.
+#[test]
+fn a_wrong_clock_is_not_lag() {
+    for (place, by_ms) in (0..3).flat_map(|place| [120_000, 3_600_000].map(|by_ms| (place, by_ms))) {
+        let mut world = World::healthy(Shape::plain(2));
+        world.jump_wall_clock(world.nodes_of(EAST)[place], by_ms);
+        world.run_for(Duration::from_secs(10));
+        append(&mut world, 0);
+        assert!(!lag_to(&world, "central").caught_up);
+        assert!(world.status().healthy, "{}", world.status());
+        world.await_health();
+
+        world.isolate(CENTRAL);
+        append(&mut world, 0);
+        world.run_for(Duration::from_secs(3));
+        assert_lag_to_central(&world, Duration::from_secs(3));
+        assert_lag_ends(world);
+    }
+}
+
+/// BUG-3600. Records keep the time that the clocks had reached, until the true time passes it.
+#[test]
+fn clocks_that_were_fast_hide_no_lag() {
+    let mut world = World::healthy(Shape::plain(2));
+    for by_ms in [240_000, -240_000] {
+        world.nodes_of(EAST).into_iter().for_each(|node| world.jump_wall_clock(node, by_ms));
+        append(&mut world, 0);
+        world.run_for(Duration::from_secs(10));
+    }
+    world.isolate(CENTRAL);
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(20));
+    assert_lag_to_central(&world, Duration::from_secs(20));
+    assert_lag_ends(world);
+}
+
 #[test]
 fn on_a_quiet_lane_lag_is_the_age_of_the_one_missing_entry() {
     let mut world = watched(Shape::plain(2));

@@ -16,8 +16,8 @@ mod trims;
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
-    Anchor, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid,
-    Rope, Stream, Wire,
+    Anchor, Epoch, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record,
+    RegionUuid, Rope, Stream, StreamState, UnshippedReport, Wire,
 };
 
 pub(crate) use self::catch_up_parts::CatchUpParts;
@@ -35,7 +35,8 @@ use crate::messages::{
     CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage, Subject,
 };
 use crate::state::{
-    Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState, RunName,
+    Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, EntryTimes, GenerationHistory,
+    LaneState, RunName,
 };
 
 #[derive(Debug)]
@@ -56,6 +57,8 @@ pub(crate) struct Log {
     pub parts: CatchUpParts,
     pub recent: RecentChanges,
     prefetch: Prefetch,
+    /// When this process committed each entry, by its steady clock.
+    commit_times: EntryTimes,
 }
 
 impl Log {
@@ -77,6 +80,7 @@ impl Log {
             parts,
             recent,
             prefetch,
+            commit_times: EntryTimes::default(),
         };
         if let Some(RecoveredLane { state, records, orphans, commit_seen, attachments }) = recovered {
             (log.commit_seen, log.orphans) = (commit_seen, orphans);
@@ -227,6 +231,12 @@ impl Log {
         ctx.send_to_replica(to, self.lane, ReplicaMessage { generation, body });
     }
 
+    /// The entries in epochs after `admitted`. Each is at least as old as its commit here, whatever clock dated it.
+    pub fn unshipped(&self, ctx: &NodeContext, admitted: Epoch) -> Vec<UnshippedReport> {
+        let dated = self.state.entry_times.report(admitted, ctx.heads_wall_ms(self.lane));
+        EntryTimes::oldest_of(&dated, &self.commit_times.report(admitted, ctx.steady_ms()))
+    }
+
     /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.newest());
@@ -236,6 +246,7 @@ impl Log {
             assert_eq!(ctx.tip(lane).position, position, "R7: lane {lane}: its tip after a commit");
             self.state.apply_record(&record, &ctx.setup.tuning).expect("a head writes only valid changes");
             self.recent.push(&record);
+            self.commit_times.record(&StreamState { wall_ms: ctx.steady_ms(), ..*record.stream_state() });
             self.apply_trims(ctx);
         }
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
