@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::Args;
 use sennit::{Client, ConnectError};
+use sennit_lab::cluster::unfounded_marker;
 use tokio::time::sleep;
 
 use crate::progress::{Progress, describe_wait};
@@ -84,6 +85,10 @@ pub async fn wait_for_health(
         if excuses.excuse_full_disks {
             status.excuse_full_disks();
         }
+        if let Some(region) = region_being_founded(target) {
+            status.problems.push(format!("`sennit dev` has yet to give {region} its settings"));
+            status.healthy = false;
+        }
         let is_moving = status.may_be_moving_lanes() && looked < MOVE_TIMEOUT;
         if status.healthy || (start.elapsed() >= wait && !is_moving) {
             status.gather_topics(&clients).await;
@@ -93,6 +98,13 @@ pub async fn wait_for_health(
         progress.report(describe_wait(&status));
         sleep(POLL_EVERY).await;
     }
+}
+
+/// A region of `dev`'s serves a moment before it has its settings, and its nodes cannot know that any will follow.
+fn region_being_founded(target: &Target) -> Option<String> {
+    let file = target.file().ok()?;
+    let (folder, regions) = (file.parent()?, target.cluster().ok()?.regions);
+    regions.into_iter().map(|it| it.name).find(|name| unfounded_marker(folder, name).exists())
 }
 
 /// Nodes that turn us away look the same as dead ones, so ask whether that is what happened.

@@ -183,10 +183,49 @@ fn a_node_that_is_deleted_from_the_cluster_file_does_not_free_its_id() {
         site.write("cluster.toml", &before);
     };
     add("east", 2);
+    fs::remove_dir_all(site.folder.path().join("east-2")).unwrap();
+    add("east", 3);
+    // As in a folder from 0.5.0.
     fs::remove_file(site.folder.path().join("last-node-id")).unwrap();
-    add("far", 3);
-    fs::remove_dir_all(site.folder.path().join("far-1")).unwrap();
-    add("far", 4);
+    fs::remove_dir_all(site.folder.path().join("east-2")).unwrap();
+    add("east", 10_001);
+    add("far", 10_002);
+}
+
+/// BUG-3601.
+#[test]
+fn a_cluster_file_that_swaps_two_other_regions_is_refused() {
+    let mut site = Site::new();
+    site.start(":");
+    site.node.as_mut().unwrap().kill().unwrap();
+    eventually(|| site.exit_status());
+    let leases = [lease_address(), lease_address()];
+    for (region, (address, _)) in ["central", "far"].iter().zip(&leases) {
+        site.succeed("", &format!("add-node {region} {address}"));
+    }
+    site.write("east-1/cluster.toml", &site.read("cluster.toml"));
+    site.spawn(":", File::create(site.folder.path().join("log")).unwrap().into());
+    eventually(|| site.run(&site.admin, "append --shard 0 x").status.success().then_some(()));
+
+    let mut cluster = sennit_wire::Cluster::parse(&site.read("cluster.toml")).unwrap();
+    cluster.regions.swap(1, 2);
+    site.write("swapped.toml", &cluster.to_toml());
+    let output = site.run(&site.admin, "read --shard 0 --cluster swapped.toml");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the order of regions"), "{output:?}");
+
+    cluster.regions.remove(1);
+    site.write("older.toml", &cluster.to_toml());
+    site.succeed(&site.admin, "read --shard 0 --cluster older.toml");
+}
+
+/// BUG-3603. `dev` keeps that file until it has given the region its settings.
+#[test]
+fn status_is_unhealthy_while_dev_is_founding_a_region() {
+    let mut site = Site::new();
+    site.start(":");
+    site.write("east.unfounded", "");
+    assert!(!site.run(&site.admin, "status").status.success());
+    site.await_problem("status", "has yet to give east its settings");
 }
 
 /// BUG-3143.

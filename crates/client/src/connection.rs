@@ -269,7 +269,7 @@ async fn connect(
     tokio::select! {
         biased;
         failure = send(shared, node.id, version, &stream) => failure,
-        failure = receive(shared, node.id, version, input) => failure,
+        failure = receive(shared, &dialer.cluster, node.id, version, input) => failure,
         error = poll_fn(|context| stream.0.lock().poll_as_caller(context, join)) => Err(error.into()),
         failure = watch => failure,
     }
@@ -404,6 +404,7 @@ impl ResponseDecoder {
 
 async fn receive(
     shared: &Shared,
+    cluster: &Cluster,
     node: NodeId,
     version: u32,
     mut input: FrameReader<'_, impl AsyncRead + Unpin>,
@@ -419,6 +420,12 @@ async fn receive(
         responses.extend(decoder.decode(input.next(MAX_FRAME_BYTES).await?)?.map(Received::from));
         while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
             responses.extend(decoder.decode(message)?.map(Received::from));
+        }
+        if responses
+            .iter()
+            .any(|it| matches!(&it.response, Response::Routes(it) if it.is_misordered_in(cluster)))
+        {
+            return Err(ConnectionFailure::Rejected(Rejection::OtherLayout));
         }
         let may_name_nodes = responses.iter().any(|it| matches!(it.response, Response::Routes(_)));
         let connecting = shared.with(|state, now| {

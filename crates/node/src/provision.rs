@@ -177,10 +177,8 @@ fn last_issued_id(folder: &Path) -> Result<u16, NodeError> {
     if exists(&path)? {
         return read_text(&path)?.trim().parse().map_err(|error| NodeError::mistake(&path, error));
     }
-    // Releases up to 0.5.0 kept no such file. They counted from 1, and made a folder for each node.
-    let entries =
-        folder.join(".").read_dir().map_err(|cause| NodeError::Unreadable { path: folder.into(), cause })?;
-    Ok(entries.flatten().filter(|it| it.path().join(CONFIG_FILE).exists()).count() as u16)
+    // Releases up to 0.5.0 kept no such file. They counted from 1, so this is past any id of theirs.
+    Ok(10_000)
 }
 
 /// Names a node, numbers it above `last_id` and all that are listed, and lists it in the cluster.

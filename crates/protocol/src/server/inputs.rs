@@ -378,7 +378,8 @@ impl Server {
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
-        let routes = Box::new(self.routes());
+        let region_names = self.ctx.setup.cluster.regions.iter().map(|it| it.name.clone()).collect();
+        let routes = Box::new(Routes { region_names, ..self.routes() });
         self.ctx.respond(to, Response::Routes(routes));
     }
 

@@ -120,7 +120,7 @@ impl Membership {
 }
 
 /// The file that exists from when a region is listed until it has been founded.
-pub(super) fn unfounded_marker(dir: &Path, region: &str) -> PathBuf {
+pub fn unfounded_marker(dir: &Path, region: &str) -> PathBuf {
     dir.join(format!("{region}.unfounded"))
 }
 
