@@ -2,7 +2,7 @@
 
 use std::convert::identity;
 
-use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
+use sennit_wire::{Bookmark, Context, KeysDigest, ShardSet, Stamp};
 
 use crate::machine::{self, Destination, Follow, OpenReader};
 use crate::{
@@ -278,6 +278,13 @@ impl Session {
         until: Until,
     ) -> Result<Reader, ReadError> {
         let (sets, mut shards) = (Vec::from_iter(shards.into_iter().map(Into::into)), Vec::new());
+        if let Start::Bookmark(bookmark) = &start
+            && ![KeysDigest::default(), bookmark.keys].contains(&KeysDigest::of(&sets))
+        {
+            // The lookups must know of every shard on which the bookmark's reader may have missed a key.
+            let follow = Follow::bookmark(&self.seen, bookmark);
+            self.client.shared().run(follow).await.map_err(ReadError::Bookmark)?;
+        }
         for set in sets {
             shards.extend(self.client.for_reader(set).await?);
         }

@@ -3,10 +3,10 @@
 //! Any client can forge a bookmark. So the decoder checks that its ranges ascend and that its parts are disjoint, and
 //! every operation takes O(n log n) time in the number of ranges.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::{
-    Anchor, ClusterId, Context, Decoder, Encoder, Malformed, Origin, PerOrigin, Shard, ShardSet,
+    Anchor, ClusterId, Context, Decoder, Encoder, KeyHash, Malformed, Origin, PerOrigin, Shard, ShardSet,
     SignedPositions, Stamp, Trailing, Wire,
 };
 
@@ -27,6 +27,8 @@ pub struct Bookmark {
     pub anchors: Trailing<PerOrigin<Anchor>>,
     /// After a [join](Self::join), the shards that may be further on than the fields above say.
     pub ahead: Trailing<Vec<BookmarkPart>>,
+    /// The keys that its reader named, if any.
+    pub keys: KeysDigest,
     /// Its reader began with the oldest entries and had yet to find them, so a read from here looks for them again.
     /// Only the text keeps this. A snapshot or a group must have an exact place, and gets the one above.
     pub is_from_oldest: bool,
@@ -35,10 +37,44 @@ pub struct Bookmark {
     pub signed: SignedPositions,
 }
 
-/// Two bookmarks are equal if they are the same place, whatever was signed on the way there.
+/// Stands for the keys that a reader named. A key's shards change as its topic settles or is raised, and as regions are
+/// added. So its bookmark is a place on whichever shards have it, where any other says nothing of shards that it lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct KeysDigest(u64);
+
+impl KeysDigest {
+    /// A sum, so that the digests of joined bookmarks add up. Whole topics count too, if they are read beside keys.
+    pub fn of(sets: &[ShardSet]) -> Self {
+        if !sets.iter().any(|set| matches!(set, ShardSet::Key(_))) {
+            return Self::default();
+        }
+        let named = BTreeSet::from_iter(sets.iter().filter_map(|set| match *set {
+            ShardSet::One(_) => None,
+            ShardSet::Topic { id, .. } => Some((id, (0, 0))),
+            ShardSet::Key(key) => {
+                Some((key.topic, (key.hashes.by(KeyHash::Crc32c), key.hashes.by(KeyHash::Murmur2))))
+            }
+        }));
+        let digest = |bytes: &[u8]| {
+            Self(u64::from(KeyHash::Murmur2.of(bytes)) << 32 | u64::from(KeyHash::Crc32c.of(bytes)))
+        };
+        named.iter().map(|it| digest(&it.to_bytes())).fold(Self::default(), Self::plus)
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+
+    /// Whether both stand for some keys, and for the same ones.
+    pub fn matches(self, other: Self) -> bool {
+        self == other && self != Self::default()
+    }
+}
+
+/// Two bookmarks are equal if they are the same place, whatever was named or signed on the way there.
 impl PartialEq for Bookmark {
     fn eq(&self, other: &Self) -> bool {
-        let Self { cluster, shards, delivered, began, anchors, ahead, is_from_oldest, signed: _ } = self;
+        let Self { cluster, shards, delivered, began, anchors, ahead, is_from_oldest, keys: _, signed: _ } = self;
         (cluster, shards, delivered, began) == (&other.cluster, &other.shards, &other.delivered, &other.began)
             && (anchors, ahead, is_from_oldest) == (&other.anchors, &other.ahead, &other.is_from_oldest)
     }
@@ -66,18 +102,18 @@ pub enum BookmarkError {
     OtherCluster,
 }
 
-/// As if derived, except that the anchors are written, even if there are none, when something follows them.
+/// As if derived, except that an optional field is written, even if it is empty, when something follows it.
 impl Wire for Bookmark {
     fn encode(&self, out: &mut Encoder) {
         self.cluster.encode(out);
         self.shards.encode(out);
         (self.delivered, self.began).encode(out);
-        if self.ahead.0.is_empty() {
-            self.anchors.encode(out)
-        } else {
-            self.anchors.0.encode(out)
+        if self.ahead.0.is_empty() && self.keys == KeysDigest::default() {
+            return self.anchors.encode(out);
         }
-        self.ahead.encode(out);
+        self.anchors.0.encode(out);
+        self.ahead.0.encode(out);
+        Trailing(self.keys).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
@@ -121,6 +157,7 @@ impl Bookmark {
             began,
             anchors: Trailing(anchors),
             ahead: Trailing::default(),
+            keys: KeysDigest::default(),
             is_from_oldest: false,
             signed: SignedPositions::default(),
         }
@@ -137,6 +174,7 @@ impl Bookmark {
             began,
             anchors,
             ahead: Trailing(ahead),
+            keys: Trailing::decode(input)?.0,
             is_from_oldest: false,
             signed: SignedPositions::default(),
         };
@@ -163,8 +201,8 @@ impl Bookmark {
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Self, BookmarkError> {
-        let mut ranges = Vec::new();
-        for set in shards.into_iter().map(Into::into) {
+        let (sets, mut ranges) = (Vec::from_iter(shards.into_iter().map(Into::into)), Vec::new());
+        for set in &sets {
             let whole = [set.range()];
             match set {
                 ShardSet::Key(_) => match difference(&whole, &difference(&whole, &self.shards)) {
@@ -174,7 +212,8 @@ impl Bookmark {
                 _ => ranges.extend(whole),
             }
         }
-        self.split_ranges(&ranges)
+        let keys = if self.keys == KeysDigest::of(&sets) { self.keys } else { KeysDigest::default() };
+        Ok(Self { keys, ..self.split_ranges(&ranges)? })
     }
 
     /// Like [`Self::split`], for inclusive ranges in any order.
@@ -207,11 +246,21 @@ impl Bookmark {
             let mut signed = SignedPositions::default();
             signed.merge(bookmarks.iter().flat_map(|it| it.signed.iter()));
             Ok(Self {
+                keys: bookmarks.iter().map(|it| it.keys).fold(KeysDigest::default(), KeysDigest::plus),
                 is_from_oldest,
                 signed,
                 ..Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))?
             })
         }
+    }
+
+    /// Makes it the bookmark of these shards. One that it lacked gets the place that all have in common.
+    #[doc(hidden)]
+    pub fn set_shards(&mut self, shards: Ranges) {
+        let dropped = difference(&self.shards, &shards);
+        self.ahead.0.iter_mut().for_each(|part| part.shards = difference(&part.shards, &dropped));
+        self.ahead.0.retain(|part| !part.shards.is_empty());
+        self.shards = shards;
     }
 
     /// Moves each shard on past all that `other` has had of it. No shard goes back, and none is added.
@@ -241,7 +290,7 @@ impl Bookmark {
             part
         });
         if let Ok(combined) = Self::from_parts(self.cluster, shared.chain(alone)) {
-            *self = Self { signed: std::mem::take(&mut self.signed), ..combined };
+            *self = Self { keys: self.keys, signed: std::mem::take(&mut self.signed), ..combined };
         }
     }
 
@@ -301,12 +350,20 @@ impl Bookmark {
     }
 
     /// Whether it has all of `other`'s shards, and has had all that `other` has had of each. Of two readers in
-    /// different regions, neither may cover the other.
+    /// different regions, neither may cover the other. A bookmark of the same keys may lack shards that cannot have them.
     pub fn covers(&self, other: &Self) -> bool {
         self.cluster == other.cluster
-            && difference(&other.shards, &self.shards).is_empty()
+            && self.has_shards_of(other)
             && overlaps(&self.parts(), &other.parts())
                 .all(|(_, mine, theirs)| mine.place().covers(&theirs.place()))
+    }
+
+    /// Whether it has all of `other`'s shards, or is for the same keys.
+    pub fn has_shards_of(&self, other: &Self) -> bool {
+        let has_topic = |(first, _): &(Shard, Shard)| {
+            first.topic().is_some_and(|id| difference(&[id.shard_range()], &self.shards) != [id.shard_range()])
+        };
+        difference(&other.shards, &self.shards).iter().all(|it| self.keys.matches(other.keys) && has_topic(it))
     }
 
     /// All that its readers were given.

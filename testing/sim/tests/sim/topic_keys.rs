@@ -254,3 +254,83 @@ fn a_machine_tags_a_moved_key_where_it_was_before_the_move() {
         assert!(refused.conflict().is_some(), "{refused}");
     });
 }
+
+/// BUG-3003. The added region's count puts the key in one class with the shards that its old transfers went to.
+#[test]
+fn a_keys_bookmark_repeats_no_transfer_while_a_region_is_added_or_afterwards() {
+    let mut world = World::with_regions(1, Shape::plain(2), 1);
+    world.run_until("a healthy region", |world| world.status().healthy);
+    let east = world.new_process(EAST);
+    let (key, place) = run(&mut world, &east, async |session| {
+        let bank = session.client().create_topic("bank", 4).await.unwrap();
+        for payee in ["a", "b", "c", "d", "e", "f"] {
+            session.append_atomic([bank.key("ann"), bank.key(payee)], "1").await.unwrap();
+        }
+        let (_, place) = read_key(&session, bank.key("ann"), Start::Beginning).await.unwrap();
+        (bank.key("ann"), place)
+    });
+    let resume = |world: &mut World, region, place: &Bookmark| {
+        let (process, start) = (world.new_process(region), place.to_string().parse().unwrap());
+        run(world, &process, async move |it| read_key(&it, key, start).await.unwrap().0)
+    };
+
+    let added = world.add_region_without_elders();
+    world.run_for(ms(3000));
+    world.isolate(added);
+    let west = world.new_process(added);
+    run(&mut world, &west, async move |session| {
+        session.client().create_topic("bank", 7).await.unwrap();
+        session.append(key, "2").await.unwrap();
+    });
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(ms(3000));
+    }
+    assert_eq!(resume(&mut world, EAST, &place), [0; 0]);
+    // As release 0.5 wrote it.
+    assert_eq!(resume(&mut world, EAST, &place.split_ranges(&place.shards).unwrap()), [0; 0]);
+    world.mend_all();
+    world.run_for(ms(10_000));
+    assert_eq!([EAST, added].map(|region| resume(&mut world, region, &place)), [[2], [2]]);
+}
+
+/// BUG-3003.
+#[test]
+fn a_keys_bookmark_keeps_its_start_through_a_region_that_has_yet_to_hear_of_a_raise() {
+    let (mut world, [east, west], [bank, _]) = split(Shape::plain(2), [1, 1]);
+    heal(&mut world);
+    world.isolate(EAST);
+    let key = bank.key("ann");
+    let end = run(&mut world, &east, async move |session| {
+        let raised = session.client().resize_topic("bank", 16).await.unwrap();
+        assert_ne!(raised.locate("ann").here.number(), 0);
+        session.append(key, "1").await.unwrap();
+        read_key(&session, key, Start::End).await.unwrap().1
+    });
+    let resume = |world: &mut World, place| {
+        run(world, &west, async move |it| read_key(&it, key, Start::Bookmark(place)).await.unwrap())
+    };
+    let (_, place) = resume(&mut world, end);
+    run(&mut world, &east, async move |it| it.append(key, "2").await.unwrap());
+    heal(&mut world);
+    assert_eq!(resume(&mut world, place).0, [2]);
+}
+
+/// BUG-3003.
+#[test]
+fn a_keys_snapshot_from_before_its_topic_settled_can_be_followed_by_that_keys_alone() {
+    let (mut world, [east, _], [bank, _]) = split(Shape::plain(2), [4, 4]);
+    let save = |world: &mut World, key: TopicKey| {
+        run(world, &east, async move |session| {
+            session.append(key, "1").await.unwrap();
+            let (all, place) = read_key(&session, key, Start::Beginning).await.unwrap();
+            session.save_snapshot("ann", &place, [all.len() as u8]).await?;
+            session.load_snapshot("ann").await?.unwrap().read_to_end().await
+        })
+    };
+    assert_eq!(save(&mut world, bank.key("ann")), Ok(vec![1]));
+    heal(&mut world);
+    assert_eq!(save(&mut world, bank.key("bob")), Err(sennit::SnapshotError::OtherShards));
+    assert_eq!(save(&mut world, bank.key("ann")), Ok(vec![2]));
+}

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use sennit_wire::{
-    Anchor, Bookmark, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection, SharedCutoff,
+    Anchor, Bookmark, KeysDigest, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection, SharedCutoff,
     SignedCommit, SignedPositions, Stamp, Time,
 };
 
@@ -97,7 +97,6 @@ impl Pass {
             mailbox: ctx.mailbox,
             merge: Merge::new(ctx, &scope.groups(ctx.view, &bookmark, start), start),
             session,
-            scope,
             lanes,
             until,
             ready: VecDeque::new(),
@@ -106,7 +105,8 @@ impl Pass {
             awaited: PerOrigin::default(),
             may_have_forked: false,
             is_joining: !bookmark.ahead.0.is_empty(),
-            bookmark,
+            bookmark: Bookmark { keys: KeysDigest::of(&scope.0), ..bookmark },
+            scope,
             is_seeking: false,
             lead: None,
             find_cutoffs: None,

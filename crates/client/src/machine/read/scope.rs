@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard, ShardSet,
+    Bookmark, BookmarkPart, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard, ShardSet,
     Stamp, difference, has_shard, shard_ranges, union,
 };
 
@@ -110,14 +110,18 @@ impl Scope {
     /// The bookmark, with exactly this scope's ranges. One that was joined from a topic's shards will do for
     /// the topic. If the topic may have other shards, it says nothing of those, so they start at their beginning.
     ///
-    /// A key's shards change as its topic settles, so any bookmark that has its shard in this region will do for a key.
+    /// A key's shards change, and those that it gains start at its place. Any other bookmark will do for a key if it has the
+    /// key's shard in this region. It then says nothing of the key's other shards.
     pub fn adopt(&self, view: &View, bookmark: &Bookmark) -> Result<Bookmark, ReadError> {
         let (keys, others): (Vec<ShardSet>, Vec<_>) =
             self.0.iter().partition(|set| matches!(set, ShardSet::Key(_)));
         let (ranges, keys_topics) = (self.ranges(), union(keys.iter().map(|key| key.range())));
+        let has_same_keys = bookmark.keys.matches(KeysDigest::of(&self.0));
         let mut known: Vec<_> = others.iter().flat_map(|set| set.known_shards()).collect();
         known.retain(|shard| !has_shard(&keys_topics, *shard));
-        known.extend(keys.iter().flat_map(|key| key.known_shards()));
+        if !has_same_keys {
+            known.extend(keys.iter().flat_map(|key| key.known_shards()));
+        }
         // A bookmark from before a raise has only the shards that the later ones were split from.
         let epoch = bookmark.lowest_place()[view.origin].epoch();
         let whole =
@@ -135,17 +139,30 @@ impl Scope {
         if !difference(&own, &ranges).is_empty() || !known.iter().all(|shard| has_shard(&own, *shard)) {
             return Err(ReadError::OtherShards);
         }
-        let shards = difference(&shard_ranges(&self.shards(view.origins)), &own);
-        let mut adopted = match keys.is_empty() {
-            true => Bookmark { shards: own, ..bookmark.clone() },
+        let (named, classes) = (union(others.iter().map(|set| set.range())), classes_of(view, &keys));
+        let unvouched = match has_same_keys {
+            true => difference(&named, &classes),
+            false => union(named.into_iter().chain(classes)),
+        };
+        let all = shard_ranges(&self.shards(view.origins));
+        let shards = difference(&difference(&all, &own), &difference(&keys_topics, &unvouched));
+        let mut adopted = match keys.is_empty() || has_same_keys {
+            true => bookmark.clone(),
             false => bookmark.split_ranges(&own).map_err(|_| ReadError::OtherShards)?,
         };
+        adopted.set_shards(union(own.into_iter().chain(difference(&all, &shards))));
         if !shards.is_empty() {
             let unread = Bookmark::new(bookmark.cluster, BookmarkPart { shards, ..BookmarkPart::default() });
             adopted = Bookmark::join([&adopted, &unread]).expect("they share no shard");
         }
         Ok(Bookmark { shards: ranges, ..adopted })
     }
+}
+
+/// The shards on which the regions that this one has heard from may have put the keys.
+fn classes_of(view: &View, keys: &[ShardSet]) -> Ranges {
+    let class = |shard: Shard| Some(view.topics.get(&shard.topic()?)?.key_class(shard));
+    union(keys.iter().flat_map(|key| key.known_shards()).filter_map(class).flatten().map(|it| (it, it)))
 }
 
 /// Those of some ascending shards that are in an inclusive range.

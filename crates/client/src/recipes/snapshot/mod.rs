@@ -125,7 +125,7 @@ impl Session {
         let series = Series::load(self, name, topic).await?;
         // S1. The newest may be another region's, and need not cover this one's last.
         for earlier in series.newest().into_iter().chain(series.index.manifests.get(&series.here())) {
-            if bookmark.split_ranges(&earlier.bookmark.0.shards).is_err() {
+            if !bookmark.has_shards_of(&earlier.bookmark.0) {
                 return Err(SnapshotError::OtherShards);
             } else if !bookmark.covers(&earlier.bookmark.0) {
                 return Err(SnapshotError::Behind);
