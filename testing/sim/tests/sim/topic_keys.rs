@@ -323,14 +323,14 @@ fn a_keys_snapshot_from_before_its_topic_settled_can_be_followed_by_that_keys_al
     let (mut world, [east, _], [bank, _]) = split(Shape::plain(2), [4, 4]);
     let save = |world: &mut World, key: TopicKey| {
         run(world, &east, async move |session| {
-            session.append(key, "1").await.unwrap();
             let (all, place) = read_key(&session, key, Start::Beginning).await.unwrap();
             session.save_snapshot("ann", &place, [all.len() as u8]).await?;
+            session.append(key, "1").await.unwrap();
             session.load_snapshot("ann").await?.unwrap().read_to_end().await
         })
     };
-    assert_eq!(save(&mut world, bank.key("ann")), Ok(vec![1]));
+    assert_eq!(save(&mut world, bank.key("ann")), Ok(vec![0]));
     heal(&mut world);
     assert_eq!(save(&mut world, bank.key("bob")), Err(sennit::SnapshotError::OtherShards));
-    assert_eq!(save(&mut world, bank.key("ann")), Ok(vec![2]));
+    assert_eq!(save(&mut world, bank.key("ann")), Ok(vec![1]));
 }
