@@ -1,17 +1,13 @@
 # BUG-3007: a shared state machine times out one call at a time
 
-2027-01-09. Severity: medium. Status: **open**.
+2027-01-09. Severity: medium. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of the SDK paused every node under 20 threads. The 20th waited 20 timeouts.
 
-**What happens.** In an outage, the 20th caller of a shared state machine waits 20 timeouts.
+**Cause.** `SharedStateMachine::await_read` shared a read's success, but not its failure.
 
-**How to avoid it.** Give each call a timeout of your own.
+**Fix.** A call fails with any read that began after it, if that failed for a reason that passes. So does an update that has queued behind others of its key. A call thus waits for two timeouts at most.
 
-**How it showed.** An independent test of the SDK paused every node under 20 threads.
+**Cost.** None.
 
-**Cause, from reading.** `SharedStateMachine::await_read` shares a read's success, but not its failure.
-
-**Remedy.** No fix has been tried.
-
-**Test.** Its scripts in [testing/reproductions](../testing/reproductions/list.txt), which are expected to fail.
+**Test.** `in_an_outage_the_callers_of_one_replica_fail_together`.

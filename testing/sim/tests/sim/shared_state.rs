@@ -135,3 +135,25 @@ fn a_slow_task_is_not_shown_a_state_that_another_has_half_restored() {
     });
     assert!(shown >= 100, "100 entries were acknowledged before the call, and it showed {shown}");
 }
+
+/// BUG-3007. A call may wait for the read that was under way, and then for one that began after it.
+#[test]
+fn in_an_outage_the_callers_of_one_replica_fail_together() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (process, machine) = open(&mut world);
+    world.drop_messages(|message| message.response().is_some());
+    let mut tasks = Vec::new();
+    for _ in 0..20 {
+        let (reader, writer) = (machine.clone(), machine.clone());
+        tasks.push(world.spawn(&process, async move { reader.catch_up(|_| ()).await.unwrap_err() }));
+        let update = async move { writer.update([[0]], |it| Ok::<_, ()>([it[0]])).await.unwrap_err() };
+        tasks.push(world.spawn(&process, update));
+    }
+    world.run_for(3 * sennit::Tuning::default().timeout);
+    for task in tasks {
+        let error = task.take().expect("a call is still waiting");
+        assert!(error.is_retryable() && !error.is_unknown(), "{error}");
+    }
+    world.clear_filter();
+    count_all(&mut world, &[(process, machine)], 1, |_| {});
+}

@@ -35,6 +35,8 @@ struct Inner<S> {
     /// How many such reads have begun, and the number of the last that succeeded.
     reads_begun: AtomicU64,
     last_read: AtomicU64,
+    /// The number and the error of the last, if it failed for a reason that passes.
+    last_failure: parking_lot::Mutex<Option<(u64, StateError)>>,
     read_ended: Notify,
     /// Has followers let go of `machine`.
     wanted: Notify,
@@ -60,6 +62,7 @@ impl<S> SharedStateMachine<S> {
             reading: Mutex::default(),
             reads_begun: AtomicU64::new(0),
             last_read: AtomicU64::new(0),
+            last_failure: parking_lot::Mutex::default(),
             read_ended: Notify::new(),
             wanted: Notify::new(),
             keys: (0..KEY_LOCKS).map(|_| Mutex::default()).collect(),
@@ -73,10 +76,11 @@ impl<S> SharedStateMachine<S> {
         decide: impl FnMut(&S) -> Result<D, E>,
     ) -> Result<Result<Stamp, E>, StateError> {
         let keys: Vec<Vec<u8>> = keys.into_iter().map(|key| key.as_ref().into()).collect();
-        let mut held = Vec::new();
+        let (earlier, mut held) = (self.0.reads_begun.load(SeqCst), Vec::new());
         for lock in BTreeSet::from_iter(keys.iter().map(|key| KeyHash::Murmur2.of(key) % KEY_LOCKS)) {
             held.push(self.0.keys[lock as usize].lock().await);
         }
+        self.check_reads_after(earlier)?;
         update::run(self.0.session.clone(), &mut self.clone(), &keys, decide).await
     }
 
@@ -130,24 +134,45 @@ impl<S> SharedStateMachine<S> {
         futures::future::join(queued, async { self.0.wanted.notify_waiters() }).await.0
     }
 
+    /// Fails as the last read did, if that began after so many others. Callers that queued in an outage would otherwise
+    /// each take a timeout of their own, one after another.
+    fn check_reads_after(&self, earlier: u64) -> Result<(), StateError> {
+        match &*self.0.last_failure.lock() {
+            Some((number, error)) if *number > earlier => copy_if_passing(error).map_or(Ok(()), Err),
+            _ => Ok(()),
+        }
+    }
+
     /// Waits for a read to the end that begins after this call, and makes it if nobody else is reading.
     async fn await_read(&self, may_save: bool) -> Result<(), StateError> {
-        let Inner { reading, reads_begun, last_read, read_ended, .. } = &*self.0;
+        let Inner { reading, reads_begun, last_read, last_failure, read_ended, .. } = &*self.0;
         let earlier = reads_begun.load(SeqCst);
         loop {
             let ended = read_ended.notified();
             if last_read.load(SeqCst) > earlier {
                 return Ok(());
             }
+            self.check_reads_after(earlier)?;
             let Ok(turn) = reading.try_lock() else {
                 ended.await;
                 continue;
             };
             let (_turn, mut machine) = (ReadTurn(Some(turn), read_ended), self.write().await);
             let number = reads_begun.fetch_add(1, SeqCst) + 1;
-            if may_save { machine.catch_up().await.map(drop) } else { machine.read_to_end().await }?;
+            let outcome =
+                if may_save { machine.catch_up().await.map(drop) } else { machine.read_to_end().await };
+            *last_failure.lock() = outcome.as_ref().err().and_then(copy_if_passing).map(|it| (number, it));
+            outcome?;
             last_read.store(number, SeqCst);
         }
+    }
+}
+
+fn copy_if_passing(error: &StateError) -> Option<StateError> {
+    match error {
+        StateError::Read(error) if error.is_retryable() => Some(error.clone().into()),
+        StateError::Snapshot(error) if error.is_retryable() => Some(error.clone().into()),
+        _ => None,
     }
 }
 
