@@ -1,17 +1,13 @@
 # BUG-3046: `read --follow --links` exits in an outage
 
-2027-01-09. Severity: low. Status: **open**.
+2027-01-09. Severity: low. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of the command line killed every node under it, and it exited with 1.
 
-**What happens.** `sennit read --follow --links` exits with 1 in an outage.
+**Cause.** `Printer::find_links` did not retry.
 
-**How to avoid it.** Leave out `--links`, or give it `--bookmark` and run it again.
+**Fix.** A follower asks again for as long as that may help. It finds a whole batch's links before it prints any, so that Ctrl-C during the wait leaves its bookmark exact.
 
-**How it showed.** An independent test of the command line killed every node under it.
+**Cost.** The first line of a batch comes later.
 
-**Cause, from reading.** `Printer::find_links` does not retry.
-
-**Remedy.** No fix has been tried.
-
-**Test.** Its scripts in [testing/reproductions](../testing/reproductions/list.txt), which are expected to fail.
+**Test.** `a_follower_with_links_waits_out_an_outage`.

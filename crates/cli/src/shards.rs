@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use clap::Args;
-use sennit::{Client, ShardSet, TopicId};
+use sennit::{Bookmark, Client, ShardSet, TopicId};
 use sennit_wire::{Shard, ShardRanges};
 
 /// No cluster has more numbered shards.
@@ -29,9 +29,18 @@ struct ShardList {
 
 impl Shards {
     pub async fn resolve(&self, client: &Client) -> anyhow::Result<Vec<ShardSet>> {
+        self.resolve_at(client, None).await
+    }
+
+    /// It waits for the bookmark's topics, if they are still on their way from another region.
+    pub async fn resolve_at(
+        &self,
+        client: &Client,
+        bookmark: Option<&Bookmark>,
+    ) -> anyhow::Result<Vec<ShardSet>> {
         let parts: Vec<_> =
             self.shard.iter().map(|list| &*list.text).chain(self.topic.iter().map(|it| &**it)).collect();
-        Ok(client.resolve(&parts.join(",")).await?)
+        Ok(client.resolve_at(&parts.join(","), bookmark).await?)
     }
 
     /// The topics' names, if there are only whole topics.

@@ -20,7 +20,7 @@ pub struct Trim {
 impl Trim {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         let (before, client) = (load(self.before)?, target.connect().await?);
-        client.session().trim(self.shards.resolve(&client).await?, &before).await?;
+        client.session().trim(self.shards.resolve_at(&client, Some(&before)).await?, &before).await?;
         let others =
             if client.cluster().regions.len() > 1 { "; each other region keeps its own copy" } else { "" };
         eprintln!("trimmed in {}{others}", client.region_name(client.origin()));

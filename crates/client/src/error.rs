@@ -542,6 +542,8 @@ pub enum TopicError {
     OtherRetention { name: String, retain: Retain },
     #[error("the name has the same hash as the topic {0}; choose another")]
     Collision(String),
+    #[error("the bookmark names a topic or a shard that this region has yet to hear of; try again")]
+    NotYetHere,
     #[error("the catalogue of topics did not answer in time; try again, or see `sennit status`")]
     Unavailable,
     #[error(transparent)]
@@ -553,7 +555,7 @@ pub enum TopicError {
 impl TopicError {
     /// Whether the cause passes. A creation that timed out may have happened, and is safe to repeat.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable | Self::Refused(Refusal::DiskFull))
+        matches!(self, Self::NotYetHere | Self::Unavailable | Self::Refused(Refusal::DiskFull))
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use sennit_wire::{
-    Malformed, NewTopic, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicChange, TopicId,
-    after_own_prefix,
+    Bookmark, Malformed, NewTopic, Outage, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet,
+    TopicChange, TopicId, after_own_prefix,
 };
 
 use crate::machine::{
-    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SwapSettings,
+    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, Follow, ResizeTopic, SwapSettings,
 };
 use crate::{
     AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError, TrimError,
@@ -129,6 +129,33 @@ impl Client {
         self.find_topic(name, FindTopics::fresh).await
     }
 
+    /// Like [`Self::topic`], but it asks again if the topic that it remembers will not do. So no refusal rests on that.
+    #[doc(hidden)]
+    pub async fn topic_for(&self, name: &str, will_do: impl Fn(&Topic) -> bool) -> Result<Topic, TopicError> {
+        match self.topic(name).await? {
+            topic if will_do(&topic) => Ok(topic),
+            _ => self.describe_topic(name).await,
+        }
+    }
+
+    /// The client's own lookup of a topic. None if another has taken its name.
+    pub(crate) async fn same_topic(&self, name: &str, id: TopicId) -> Result<Option<Topic>, TopicError> {
+        let is_same = |topic: &Topic| topic.id() == id;
+        Ok(Some(self.topic_for(name, is_same).await?).filter(is_same))
+    }
+
+    /// Whether another topic has taken the name of one that the client has looked up. It always asks.
+    #[doc(hidden)]
+    pub async fn has_successor(&self, id: TopicId) -> Result<bool, TopicError> {
+        let name = self.shared().state.lock().machine.known_topic(id).map(|it| it.name().to_owned());
+        let Some(name) = name else { return Ok(false) };
+        match self.describe_topic(&name).await {
+            // A stopped region still gives its history, and creates no topic.
+            Err(TopicError::Unknown(_) | TopicError::Outage(Outage::Stopped)) => Ok(false),
+            found => Ok(found?.id() != id),
+        }
+    }
+
     async fn find_topic(&self, name: &str, find: fn(TopicId) -> FindTopics) -> Result<Topic, TopicError> {
         let found = self.shared().run(find(TopicId::of(name)?).by_name(name)).await?.pop();
         found.ok_or_else(|| TopicError::Unknown(name.into()))
@@ -165,7 +192,9 @@ impl Client {
         let mut parts = Vec::new();
         for (part, (first, last)) in list.split(',').map(str::trim).zip(ranges.0) {
             let name = part.split('/').next().unwrap_or(part);
-            let topic = if first.topic().is_some() { Some(self.topic(name).await?) } else { None };
+            let has_shards = |topic: &Topic| part == name || last.number() < topic.shard_count();
+            let topic =
+                if first.topic().is_some() { Some(self.topic_for(name, has_shards).await?) } else { None };
             match topic {
                 Some(topic) if part == name => parts.push((Some(ShardSet::from(&topic)), 0..0)),
                 Some(topic) if last.number() >= topic.shard_count() => {
@@ -182,6 +211,41 @@ impl Client {
         let spell =
             |(topic, ids): (Option<_>, Range<u64>)| topic.into_iter().chain(ids.map(|id| Shard(id).into()));
         Ok(parts.into_iter().flat_map(spell).collect())
+    }
+
+    /// Like [`Self::resolve`], for use with a bookmark. That may have come from another region ahead of its topics.
+    #[doc(hidden)]
+    pub async fn resolve_at(
+        &self,
+        list: &str,
+        bookmark: Option<&Bookmark>,
+    ) -> Result<Vec<ShardSet>, TopicError> {
+        match (self.resolve(list).await, bookmark) {
+            (Err(TopicError::Unknown(_) | TopicError::NoSuchShard { .. }), Some(bookmark)) => {
+                Box::pin(self.await_topics_of(bookmark)).await?;
+                self.resolve(list).await
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Waits until the region has every shard of the bookmark, unless that is from another history.
+    async fn await_topics_of(&self, bookmark: &Bookmark) -> Result<(), TopicError> {
+        match self.shared().run(Follow::bookmark(self.session().state(), bookmark)).await {
+            Ok(()) => {}
+            Err(error) if error.is_retryable() => return Err(TopicError::NotYetHere),
+            Err(_) => return Ok(()),
+        }
+        for &(first, last) in &bookmark.shards {
+            let Some(id) = last.topic() else { continue };
+            // A whole topic's range has every shard that it could ever have.
+            let needed = if last == id.shard_range().1 { first.max(id.shard(0)) } else { last };
+            match self.shared().run(AwaitTopic::new(id).with_shard(needed.number())).await {
+                Err(TopicError::Unavailable) => return Err(TopicError::NotYetHere),
+                outcome => outcome?,
+            }
+        }
+        Ok(())
     }
 
     /// Looks up the topics of these shards, unless the client knows them, for [`Self::shard_name`].

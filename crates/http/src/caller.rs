@@ -1,22 +1,26 @@
 //! Who is asking, and the SDK client that acts for them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::body::{HttpBody, to_bytes};
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
-use futures::future::AbortHandle;
+use axum::response::Response;
+use futures::future::{AbortHandle, try_join_all};
 use parking_lot::Mutex;
 use sennit::machine::Pace;
-use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
+use sennit::{Bookmark, Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
 use sennit_gateway::{Authorization, Credentials, Holder, Permit};
 use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
 use tokio::time::timeout;
 
 use crate::HttpState;
 use crate::problem::Problem;
+use crate::read::page_body;
 use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
 
 /// How far each reader fetches ahead.
@@ -33,6 +37,9 @@ const URL_EXPANSION: usize = 128;
 
 /// The memory that a request may take for each shard that it names, beyond those of one topic.
 const SHARD_BYTES: usize = 512;
+
+/// An answer no longer than this waits for its caller without a permit. The limit on connections bounds those.
+const SMALL_ANSWER_BYTES: u64 = 256 << 10;
 
 /// Suits a client to serving HTTP.
 pub fn adjust(options: ClientOptions) -> ClientOptions {
@@ -51,6 +58,8 @@ pub struct HttpCaller {
     pub holder: Holder,
     /// For the memory that the request's parameters expand to. They are held for as long as it is served.
     permits: Arc<Mutex<Vec<Permit>>>,
+    /// Those that its names were taken for, perhaps from the client's memory.
+    topics: Arc<Mutex<BTreeSet<TopicId>>>,
     /// That of the request's connection.
     pace: Arc<Pace>,
     received_at: Instant,
@@ -74,6 +83,7 @@ impl HttpCaller {
             credentials,
             holder,
             permits: Arc::default(),
+            topics: Arc::default(),
             pace: pace.clone(),
             received_at: Instant::now(),
         })
@@ -123,6 +133,17 @@ impl HttpCaller {
         topics: Option<String>,
         granted: &ShardRanges,
     ) -> Result<Vec<ShardSet>, Problem> {
+        self.shards_at(shards, topics, granted, None).await
+    }
+
+    /// The same, for a request whose bookmark may have come ahead of its topics.
+    pub async fn shards_at(
+        &self,
+        shards: Option<String>,
+        topics: Option<String>,
+        granted: &ShardRanges,
+        bookmark: Option<&Bookmark>,
+    ) -> Result<Vec<ShardSet>, Problem> {
         for name in topics.iter().flat_map(|names| names.split(',')) {
             TopicId::of(name).map_err(TopicError::from)?;
         }
@@ -132,7 +153,8 @@ impl HttpCaller {
         {
             return Err(Problem::bad_request(format!("a request may name {MAX_TOPICS_NAMED} topics")));
         }
-        let sets = self.client().await?.resolve(&list).await?;
+        let sets = self.client().await?.resolve_at(&list, bookmark).await?;
+        *self.topics.lock() = sets.iter().filter_map(|set| set.range().0.topic()).collect();
         let is_granted = |set: &ShardSet| match *set {
             ShardSet::One(shard) => granted.contains(shard),
             ShardSet::Key(key) => granted.contains_topic(key.topic),
@@ -142,6 +164,31 @@ impl HttpCaller {
             return Err(Refusal::Forbidden.into());
         }
         self.reserve_shards(&sets).map(|()| sets)
+    }
+
+    /// Looks the request's names up afresh, and returns whether any now stands for another topic.
+    pub async fn has_stale_name(&self) -> Result<bool, Problem> {
+        let topics = self.topics.lock().clone();
+        let check = async |id| Ok::<_, Problem>(self.client().await?.has_successor(id).await?);
+        Ok(try_join_all(topics.into_iter().map(check)).await?.contains(&true))
+    }
+
+    /// A node that was cut off remembers topics that are gone. So a failure is final only once the names are confirmed.
+    pub async fn check_final(&self, problem: &Problem, is_keyed: bool) -> Result<(), Problem> {
+        let Some(instead) = problem.for_stale_name(is_keyed) else { return Ok(()) };
+        if self.has_stale_name().await.unwrap_or(true) { Err(instead) } else { Ok(()) }
+    }
+
+    /// Has a large answer, such as a list of topics, hold a permit until it is sent. Streams hold their own.
+    pub async fn count_answer(&self, response: Response) -> Result<Response, Problem> {
+        let Some(bytes) = response.body().size_hint().exact().filter(|it| *it > SMALL_ANSWER_BYTES) else {
+            return Ok(response);
+        };
+        let permit =
+            self.state.bodies.try_acquire(&self.holder, bytes as usize).ok_or_else(Problem::crowded)?;
+        let (parts, body) = response.into_parts();
+        let body = to_bytes(body, usize::MAX).await.map_err(Problem::unavailable)?;
+        Ok(Response::from_parts(parts, page_body(body.into(), [permit]).into()))
     }
 
     /// Takes room for a reader or a trim of these shards. It does not wait, since the list is in memory already.

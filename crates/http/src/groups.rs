@@ -238,7 +238,8 @@ pub async fn join(
         if names.len() > MAX_GROUP_TOPICS {
             return Err(GroupError::BadTopics.into());
         }
-        let topics = try_join_all(names.into_iter().map(|name| session.client().topic(name))).await?;
+        let topics =
+            try_join_all(names.into_iter().map(|name| session.client().describe_topic(name))).await?;
         let host = parameters.host.unwrap_or_else(|| format!("{} (HTTP)", caller.state.host.me().name));
         let options = GroupOptions { start, order, host: Some(host), ..GroupOptions::default() };
         Ok::<_, Problem>((session.join_group(&name, topics, options).await?, session))

@@ -213,10 +213,20 @@ async fn serve_connection(
         let is_upload = request.method() == Method::PUT && request.uri().path().starts_with("/v1/snapshots/");
         let deadline = if is_upload { Duration::MAX } else { HTTP_HANDLER_DEADLINE };
         request.extensions_mut().insert(caller.clone());
+        let (is_safe, is_keyed) =
+            (request.method().is_safe(), request.headers().contains_key("idempotency-key"));
         let handler = router.call(request);
         async move {
+            let handler = async {
+                let Ok(response) = handler.await;
+                let Ok(caller) = &caller else { return Ok(response) };
+                if let Some(problem) = response.extensions().get() {
+                    caller.check_final(problem, is_keyed).await?;
+                }
+                if is_safe { caller.count_answer(response).await } else { Ok(response) }
+            };
             let mut response = match isolate(deadline, handler).await {
-                Ok(Ok(response)) => response,
+                Ok(outcome) => outcome.into_response(),
                 Err(problem) => {
                     caller.iter().for_each(HttpCaller::forget_client);
                     problem.into_response()

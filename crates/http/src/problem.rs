@@ -100,6 +100,21 @@ impl Problem {
         }
     }
 
+    /// What to answer instead, if the request may have gone by a name's earlier topic. None if that changes nothing, or
+    /// if a repeat would not be safe.
+    pub fn for_stale_name(&self, is_keyed: bool) -> Option<Self> {
+        let may_be_stale =
+            ["unknown_topic", "deleted", "trimmed", "bad_bookmark", "bad_request"].contains(&self.error);
+        let problem =
+            Self::unavailable("a topic may just have been deleted and created again; send the request again");
+        match self.outcome {
+            _ if !may_be_stale => None,
+            None => Some(problem),
+            Some(ProblemOutcome::Unknown) if !is_keyed => None,
+            Some(_) => Some(problem.of_append(is_keyed)),
+        }
+    }
+
     /// Says what this means for an append. However a keyed one failed, it may be a repeat of one that
     /// did not, so it is never called refused.
     pub fn of_append(self, is_keyed: bool) -> Self {
@@ -126,6 +141,7 @@ impl IntoResponse for Problem {
         if self.status == StatusCode::TOO_MANY_REQUESTS {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
         }
+        response.extensions_mut().insert(self);
         response
     }
 }
@@ -256,6 +272,7 @@ impl From<TopicError> for Problem {
             | TopicError::OtherRetention { .. }
             | TopicError::Collision(_)
             | TopicError::BeingDeleted(_) => (StatusCode::CONFLICT, "topic_exists"),
+            TopicError::NotYetHere => (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here"),
             TopicError::Unavailable | TopicError::Outage(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }

@@ -84,7 +84,7 @@ pub async fn read(
     if !(1..=MAX_PAGE_ENTRIES).contains(&limit) {
         return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_PAGE_ENTRIES}")));
     }
-    let mut reading = Reading::open(caller, parameters, Until::End).await?;
+    let mut reading = Reading::open(caller, parameters, Until::End, false).await?;
     let mut memory = reading.caller.state.bodies.acquire_nothing(&reading.caller.holder);
     let (mut pieces, mut json) = (Vec::new(), br#"{"entries":["#.to_vec());
     let (mut entries, mut bytes, mut at_end, mut has_room) = (0, 0, false, true);
@@ -138,7 +138,7 @@ pub async fn follow(
     }
     let until = if parameters.caught_up { Until::End } else { Until::Forever };
     let is_from_oldest = parameters.bookmark.is_none() && parameters.start.as_deref() == Some("oldest");
-    let reading = Reading::open(caller, parameters, until).await?;
+    let reading = Reading::open(caller, parameters, until, true).await?;
     // A follower that is cut off before its first entry must still have a place to resume from.
     // Where the oldest entry is, is not yet known. An empty id has that follower look for it again.
     let place = if is_from_oldest { String::new() } else { reading.reader.bookmark().to_string() };
@@ -164,7 +164,12 @@ pub async fn reserve_json(caller: &HttpCaller, bytes: usize) -> Result<Option<Pe
 }
 
 impl Reading {
-    async fn open(caller: HttpCaller, parameters: ReadQuery, until: Until) -> Result<Self, Problem> {
+    async fn open(
+        caller: HttpCaller,
+        parameters: ReadQuery,
+        until: Until,
+        follows: bool,
+    ) -> Result<Self, Problem> {
         let start = match (parameters.bookmark, parameters.start, parameters.last) {
             (_, Some(_), Some(_)) => return Err(Problem::bad_request("give start or last, and not both")),
             (.., Some(last)) if last > MAX_LAST_ENTRIES => {
@@ -175,8 +180,15 @@ impl Reading {
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
         let session = caller.session(parameters.context.as_deref()).await?;
-        let mut shards =
-            caller.shards(parameters.shards, parameters.topic, &caller.authorization().grants.read).await?;
+        let bookmark = if let Start::Bookmark(bookmark) = &start { Some(bookmark) } else { None };
+        let granted = &caller.authorization().grants.read;
+        let resolve =
+            || caller.shards_at(parameters.shards.clone(), parameters.topic.clone(), granted, bookmark);
+        let mut shards = resolve().await?;
+        // A new follower is given a bookmark before any failure could show that a name is stale.
+        if follows && bookmark.is_none() && caller.has_stale_name().await? {
+            shards = resolve().await?;
+        }
         if let Some(key) = parameters.key {
             caller.client().await?.narrow_to_key(&mut shards, key.as_bytes()).await?;
         }

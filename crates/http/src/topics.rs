@@ -105,9 +105,11 @@ pub async fn set_retention(
 
 pub async fn trim(caller: HttpCaller, parameters: TopicQuery<TrimRequest>) -> Result<Json<Value>, Problem> {
     let Query(TrimRequest { shards, topic, before }) = parameters?;
-    let shards = caller.shards(shards, topic, &caller.authorization().grants.trimmable()).await?;
+    let before: Bookmark = before.parse()?;
+    let shards =
+        caller.shards_at(shards, topic, &caller.authorization().grants.trimmable(), Some(&before)).await?;
     let client = caller.client().await?;
-    client.session().trim(shards, &before.parse()?).await?;
+    client.session().trim(shards, &before).await?;
     Ok(Json(json!({ "region": client.region_name(client.origin()) })))
 }
 

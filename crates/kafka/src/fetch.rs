@@ -256,7 +256,7 @@ fn open(
     let (client, topic, index) = (client.clone(), topic.clone(), asked.partition);
     let (caller, readers, client_id) = (caller.clone(), readers.clone(), client_id.clone());
     let found = in_background(async move {
-        let mut source = Source::find(&client, &topic, index).await?;
+        let mut source = Source::find_at(&client, &topic, index, offset).await?;
         if offset < source.base {
             return Err(Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's"));
         }

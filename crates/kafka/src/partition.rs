@@ -13,16 +13,21 @@ pub fn offset_base(topic: &Topic) -> u64 {
     u64::from(topic.incarnation()) << INCARNATION_SHIFT
 }
 
+/// The topic that the broker remembers will not do if the caller has a partition or an offset of a later form of it.
+pub async fn find_topic(client: &Client, name: &str, index: i32, offset: u64) -> Result<Topic, TopicError> {
+    let will_do = |topic: &Topic| {
+        i64::from(index) < topic.shard_count().into()
+            && offset >> INCARNATION_SHIFT <= topic.incarnation().into()
+    };
+    client.topic_for(name, will_do).await
+}
+
 pub struct Partition {
     pub topic: Topic,
     pub shard: Shard,
 }
 
 impl Partition {
-    pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
-        Self::of(client.topic(name).await?, index)
-    }
-
     pub fn of(topic: Topic, index: i32) -> Result<Self, Failure> {
         let shard = index.try_into().ok().and_then(|number| topic.shard(number));
         let shard = shard.ok_or_else(|| TopicError::NoSuchShard {

@@ -10,7 +10,7 @@ use sennit_wire::{BookmarkPart, MAX_ENTRY_SHARDS, MERGED_PREFIX, difference, uni
 
 use crate::failure::Failure;
 use crate::group::Changelog;
-use crate::partition::{Partition, offset_base};
+use crate::partition::{Partition, find_topic, offset_base};
 
 pub struct Source {
     /// Ascending, as of the lookup. To read or count, use [`Self::sets`].
@@ -31,8 +31,14 @@ pub fn is_merged(name: &str) -> bool {
 
 impl Source {
     pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
+        Self::find_at(client, name, index, 0).await
+    }
+
+    /// For a caller that has an offset. Another broker may have given that, for a topic which this one has yet to hear of.
+    pub async fn find_at(client: &Client, name: &str, index: i32, offset: u64) -> Result<Self, Failure> {
         if !is_merged(name) {
-            let Partition { topic, shard } = Partition::find(client, name, index).await?;
+            let Partition { topic, shard } =
+                Partition::of(find_topic(client, name, index, offset).await?, index)?;
             let base = offset_base(&topic);
             return Ok(Self {
                 shards: vec![shard],
@@ -47,7 +53,7 @@ impl Source {
         }
         let mut merged = Vec::new();
         for name in topics_under(name) {
-            let topic = client.topic(name).await?;
+            let topic = find_topic(client, name, 0, offset).await?;
             if !topic.is_settled() {
                 // It may yet gain shards, whose entries an open reader would neither get nor number.
                 let reason = format!("some region has yet to hear of {name}");

@@ -74,7 +74,8 @@ impl KeysDigest {
 /// Two bookmarks are equal if they are the same place, whatever was named or signed on the way there.
 impl PartialEq for Bookmark {
     fn eq(&self, other: &Self) -> bool {
-        let Self { cluster, shards, delivered, began, anchors, ahead, is_from_oldest, keys: _, signed: _ } = self;
+        let Self { cluster, shards, delivered, began, anchors, ahead, is_from_oldest, keys: _, signed: _ } =
+            self;
         (cluster, shards, delivered, began) == (&other.cluster, &other.shards, &other.delivered, &other.began)
             && (anchors, ahead, is_from_oldest) == (&other.anchors, &other.ahead, &other.is_from_oldest)
     }
@@ -361,9 +362,13 @@ impl Bookmark {
     /// Whether it has all of `other`'s shards, or is for the same keys.
     pub fn has_shards_of(&self, other: &Self) -> bool {
         let has_topic = |(first, _): &(Shard, Shard)| {
-            first.topic().is_some_and(|id| difference(&[id.shard_range()], &self.shards) != [id.shard_range()])
+            first
+                .topic()
+                .is_some_and(|id| difference(&[id.shard_range()], &self.shards) != [id.shard_range()])
         };
-        difference(&other.shards, &self.shards).iter().all(|it| self.keys.matches(other.keys) && has_topic(it))
+        difference(&other.shards, &self.shards)
+            .iter()
+            .all(|it| self.keys.matches(other.keys) && has_topic(it))
     }
 
     /// All that its readers were given.

@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use sennit_checker::{Event, Header, HistoryWriter, Outcome, Stamp};
 use serde_json::{Value, json};
+use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 
 use crate::rig::{Rig, Running, Scratch, until};
@@ -71,6 +72,33 @@ async fn a_bookmark_file_repeats_nothing_after_ctrl_c_and_skips_nothing_after_a_
     reader.line().await;
     drop(reader.stdout);
     assert!(reader.child.wait().await.unwrap().success(), "a closed pipe is no error");
+}
+
+/// BUG-3046. The follower has fetched more than it has printed when the nodes die, since its pipe is full.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn a_follower_with_links_waits_out_an_outage() {
+    const EPOCHS: usize = 10;
+    const ENTRIES: usize = 1000;
+    let (rig, east) = (Rig::one_region(|_| {}).await, sennit::Origin(0));
+    let session = rig.client(east).session();
+    for _ in 0..EPOCHS {
+        futures::future::try_join_all((0..ENTRIES).map(|_| session.append(3, ""))).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let mut follower = rig.shell.spawn("read --shard 3 --follow --links --timeout 3s");
+    follower.line().await.unwrap();
+    rig.nodes(east).iter().for_each(|node| rig.kill(node));
+    let read_rest = async {
+        for _ in 1..EPOCHS * ENTRIES {
+            follower.line().await.expect("the follower has exited");
+        }
+    };
+    let restart = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        rig.nodes(east).iter().for_each(|node| rig.restart(node));
+    };
+    tokio::join!(read_rest, restart);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -228,13 +228,20 @@ impl Operation for FindTopics {
 /// Waits until the region has a topic that another region is known to have.
 pub struct AwaitTopic {
     id: TopicId,
+    /// The number of a shard that it must have.
+    shard: u32,
     find: FindTopics,
     ask_at: Time,
 }
 
 impl AwaitTopic {
     pub fn new(id: TopicId) -> Self {
-        Self { id, find: FindTopics::one(id), ask_at: Time(0) }
+        Self { id, shard: 0, find: FindTopics::one(id), ask_at: Time(0) }
+    }
+
+    /// It waits for a raise too, if the topic lacks the shard with this number.
+    pub fn with_shard(self, shard: u32) -> Self {
+        Self { shard, ..self }
     }
 }
 
@@ -244,8 +251,8 @@ impl Operation for AwaitTopic {
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
         while ctx.has_come(self.ask_at) {
             match self.find.poll(ctx)? {
-                Ok(found) if found.is_empty() => {
-                    *self = Self { ask_at: ctx.now + ARRIVAL_POLL_INTERVAL, ..Self::new(self.id) }
+                Ok(found) if found.iter().all(|it| it.shard_count() <= self.shard && !it.is_deleted()) => {
+                    (self.find, self.ask_at) = (FindTopics::fresh(self.id), ctx.now + ARRIVAL_POLL_INTERVAL)
                 }
                 outcome => return Some(outcome.map(drop)),
             }

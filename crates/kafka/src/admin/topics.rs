@@ -52,7 +52,7 @@ async fn create_one(
     let topic = define(asked, &caller.broker.options)?;
     let exists =
         Failure::new(ResponseError::TopicAlreadyExists, format!("the topic {} already exists", topic.name));
-    match client.topic(&topic.name).await {
+    match client.describe_topic(&topic.name).await {
         Ok(_) => return Err(exists),
         Err(TopicError::Unknown(_)) if is_dry_run => return Ok(topic.shards),
         Err(TopicError::Unknown(_)) => {}
@@ -129,7 +129,8 @@ async fn trim(
     topic: &str,
     asked: &DeleteRecordsPartition,
 ) -> Result<u64, Failure> {
-    let Partition { topic, shard } = Partition::find(client, topic, asked.partition_index).await?;
+    let Partition { topic, shard } =
+        Partition::of(client.describe_topic(topic).await?, asked.partition_index)?;
     let (session, shards, base) = (client.session(), [shard], offset_base(&topic));
     let oldest = session.oldest_offset(shard).await?;
     let before = match asked.offset {

@@ -111,7 +111,8 @@ async fn prepare(
     {
         return Ok(Commit { metadata: metadata.into(), ..last.clone() });
     }
-    let source = Source::find(client, &partition.0, asked.partition_index).await.map_err(for_groups)?;
+    let source =
+        Source::find_at(client, &partition.0, asked.partition_index, offset).await.map_err(for_groups)?;
     let mut bookmark =
         bookmark_at(client, &source, offset).await.map_err(|error| for_groups(error.into()))?;
     if is_filtered
@@ -255,7 +256,8 @@ async fn offset_here(
     if version.origin == client.origin() {
         return Ok(commit.offset);
     }
-    let source = match Source::find(client, topic, *index as i32).await.map_err(for_groups) {
+    let source = match Source::find_at(client, topic, *index as i32, commit.offset).await.map_err(for_groups)
+    {
         Err(ResponseError::UnknownTopicOrPartition) if commit.bookmark.is_none() => return Ok(0),
         found => found?,
     };

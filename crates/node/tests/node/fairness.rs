@@ -177,6 +177,12 @@ async fn pages_that_are_never_taken_are_counted_and_give_way() {
     }
     let used = metric(&fixture, "sennit_pool_used", "http_body_bytes").await;
     assert!((256 * MIB..270 * MIB).contains(&used), "{used} bytes are counted");
+
+    // BUG-3134. Any other large answer needs room too.
+    let client = fixture.client("east", &fixture.admin).await;
+    let topic = client.create_topic(&"t".repeat(240), 1024).await.unwrap();
+    client.session().join_group("wide", &topic, Default::default()).await.unwrap().leave().await;
+    assert_eq!(Raw::http(&fixture, &hog, "GET /v1/groups/wide", 0).await.status().await, 429);
     assert_others_are_served(&fixture).await;
 }
 

@@ -1054,3 +1054,46 @@ async fn deleting_a_topic_needs_the_grant_to_trim_and_grants_hold_for_the_next_o
         assert_eq!(answer(user.append("topic=orders", "late")).await.1["error"], "unknown_topic");
     }
 }
+
+/// BUG-3043. A node asks for the body only once it has looked the name up.
+#[tokio::test]
+async fn a_request_that_went_by_a_names_earlier_topic_gets_no_final_answer() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let create = || success(port.request(Method::PUT, "/v1/topics/orders?shards=1"));
+    create().await;
+    let mut tcp =
+        tokio::net::TcpStream::connect(fixture.node("east-1").http.as_ref().unwrap()).await.unwrap();
+    let head = format!(
+        "POST /v1/append?topic=orders HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\nConnection: close\r\n\
+         Expect: 100-continue\r\nContent-Length: 1\r\n\r\n",
+        fixture.admin
+    );
+    tcp.write_all(head.as_bytes()).await.unwrap();
+    patiently(tcp.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()])).await.unwrap();
+    success(port.request(Method::DELETE, "/v1/topics/orders")).await;
+    create().await;
+    tcp.write_all(b"1").await.unwrap();
+    let mut response = String::new();
+    patiently(tcp.read_to_string(&mut response)).await.unwrap();
+    assert!(response.ends_with(r#""outcome":"refused","retryable":true}"#), "{response}");
+    success(port.append("topic=orders", "1")).await;
+}
+
+/// BUG-3042. The topic is created only after the read has asked for it, as if it were on its way from another region.
+#[tokio::test]
+async fn a_bookmark_gets_no_final_answer_before_its_topic_has_come() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let shards = vec![sennit_wire::TopicId::of("orders").unwrap().shard_range()];
+    let part = sennit_wire::BookmarkPart { shards, ..Default::default() };
+    let bookmark = sennit_wire::Bookmark::new(fixture.cluster.id, part);
+    let read = |topic| answer(port.get(&format!("/v1/read?topic={topic}&bookmark={bookmark}")));
+    let create = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await
+    };
+    let ((status, body), _) = tokio::join!(read("orders"), create);
+    assert!(status == 200 || body["retryable"] == true, "{body}");
+    assert_eq!(read("others").await.0, 404);
+}

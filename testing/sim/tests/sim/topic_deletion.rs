@@ -383,3 +383,19 @@ fn a_named_writers_number_that_a_deletion_refuses_late_is_not_called_committed()
         });
     }
 }
+
+/// BUG-3540.
+#[test]
+fn a_deleted_topic_opens_no_state_machine_and_joins_no_group_on_its_successor() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(Origin(0));
+    let client = process.client();
+    world.block_on(&process, async move {
+        let (old, session) = (client.create_topic("seats", 1).await.unwrap(), client.session());
+        client.delete_topic("seats").await.unwrap();
+        client.create_topic("seats", 1).await.unwrap();
+        let machine = session.state_machine("sold", &old, 0, |_: &mut u8, _| {}, Default::default()).await;
+        let member = session.join_group("usher", &old, Default::default()).await;
+        assert_eq!((machine.is_err(), member.is_err()), (true, true));
+    });
+}

@@ -92,3 +92,11 @@ fn a_trim_of_the_topic_takes_the_new_shards() {
         assert_eq!(read(&idle, &topic, Start::Oldest).await, [0; 0]);
     });
 }
+
+/// BUG-3043.
+#[test]
+fn a_list_may_name_a_new_shard() {
+    after_a_raise(async |idle, _, topic| {
+        assert_eq!(idle.resolve("orders/9").await, Ok(vec![topic.id().shard(9).into()]));
+    });
+}

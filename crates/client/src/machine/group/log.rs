@@ -526,6 +526,12 @@ impl GroupLog {
         as_of.covers(start)
     }
 
+    /// What the log says of the group's life, if the catalogue had yet to hear that.
+    pub fn unrecorded_life(&self) -> Option<GroupLife> {
+        let life = GroupLife { generation: self.generation, has_begun: self.state.is_some() };
+        (life.generation > 0 && life > self.life && !self.has_expired).then_some(life)
+    }
+
     pub fn is_loaded(&self) -> bool {
         matches!(self.stage, LoadStage::Following)
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard, ShardSet,
-    Stamp, difference, has_shard, shard_ranges, union,
+    Bookmark, BookmarkPart, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard,
+    ShardSet, Stamp, difference, has_shard, shard_ranges, union,
 };
 
 use crate::ReadError;

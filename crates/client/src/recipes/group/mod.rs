@@ -121,7 +121,8 @@ impl Session {
         options.host.get_or_insert_with(|| client.shared().process_name());
         // A member looks a settled topic up no more, and the caller's may be from before a restore.
         for topic in topics.iter_mut().filter(|topic| topic.is_settled()) {
-            *topic = client.topic(topic.name()).await?;
+            let own = client.same_topic(topic.name(), topic.id()).await?;
+            *topic = own.ok_or_else(|| GroupError::TopicDeleted(topic.name().into()))?;
         }
         // A group that exists keeps its retention.
         let retain =
@@ -324,11 +325,21 @@ impl Client {
         }
     }
 
+    /// Release 0.5 told the catalogue of no deletion, and nor does a call that is cut short. So whoever looks at a group
+    /// does, while its log still shows that. A token that may only read leaves it to the next.
+    async fn record_missed_life(&self, name: &str, life: Option<GroupLife>) {
+        if let Some(life) = life
+            && let Ok(log) = self.describe_topic(&format!("{GROUP_PREFIX}{name}")).await
+        {
+            self.record_life(&log, life).await.ok();
+        }
+    }
+
     /// The bookmark, moved back to the group's place. None if the group is not behind it on any of its shards.
     async fn place_behind(&self, name: &str, bookmark: &Bookmark) -> Result<Option<Bookmark>, GroupError> {
         // Even an expired group can go on from a plan that is left.
         let (state, mut place) =
-            (self.load_group(name, Tolerance::Expiry).await?.into_state(name)?, bookmark.clone());
+            (self.load_group(name, Tolerance::Expiry).await?.into_state(name).await?, bookmark.clone());
         for region in self.regions_with_places(&state).await {
             place.rewind_to(&state.progress.row_of(region).places().bookmark());
         }
@@ -384,8 +395,11 @@ impl Client {
 
     async fn state_of(&self, name: &str, preloaded: Option<GroupLog>) -> Result<GroupState, GroupError> {
         match preloaded {
-            Some(log) => log.state.ok_or_else(|| GroupError::Unknown(name.into())),
-            None => self.load_group(name, Tolerance::Nothing).await?.into_state(name),
+            Some(log) => {
+                self.record_missed_life(name, log.unrecorded_life()).await;
+                log.state.ok_or_else(|| GroupError::Unknown(name.into()))
+            }
+            None => self.load_group(name, Tolerance::Nothing).await?.into_state(name).await,
         }
     }
 
@@ -393,9 +407,9 @@ impl Client {
     async fn topics_of(&self, state: &GroupState) -> Result<Vec<Topic>, GroupError> {
         let mut topics = Vec::new();
         for (name, id) in state.topic_ids() {
-            match self.topic(name).await {
-                Ok(topic) if topic.id() == id => topics.push(topic),
-                Ok(_) | Err(TopicError::Unknown(_)) => return Err(GroupError::TopicDeleted(name.into())),
+            match self.same_topic(name, id).await {
+                Ok(Some(topic)) => topics.push(topic),
+                Ok(None) | Err(TopicError::Unknown(_)) => return Err(GroupError::TopicDeleted(name.into())),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -428,7 +442,8 @@ struct Loaded {
 }
 
 impl Loaded {
-    fn into_state(mut self, name: &str) -> Result<GroupState, GroupError> {
+    async fn into_state(mut self, name: &str) -> Result<GroupState, GroupError> {
+        self.session.client().record_missed_life(name, self.log.unrecorded_life()).await;
         self.log.state.take().ok_or_else(|| self.why_missing(name))
     }
 

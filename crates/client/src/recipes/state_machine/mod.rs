@@ -148,7 +148,8 @@ impl<S> StateMachine<S> {
         options: StateOptions,
     ) -> Result<Self, StateError> {
         // The caller's may be from another region, which may have first logged another count of shards.
-        let topic = session.client().topic(topic.name()).await.map_err(SnapshotError::from)?;
+        let own = session.client().same_topic(topic.name(), topic.id()).await.map_err(SnapshotError::from)?;
+        let topic = own.ok_or_else(|| ReadError::Deleted(topic.name().into()))?;
         let mut machine = Self {
             session: session.clone(),
             name: name.into(),

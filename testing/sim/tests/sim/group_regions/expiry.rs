@@ -116,3 +116,21 @@ fn a_live_group_is_not_deleted_from_a_region_in_which_it_has_expired() {
         assert!(matches!(client.delete_group("pay").await, Err(GroupError::Elsewhere { .. })));
     });
 }
+
+/// BUG-3029. Release 0.5 deleted groups so.
+#[test]
+fn a_deletion_that_the_catalogue_missed_is_recorded_by_whoever_lists_the_groups() {
+    let mut shop = open_with_retention(1);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.world.drop_messages(|it| matches!(it.request(), Some(Request::CreateTopic { .. })));
+    let operator = shop.world.new_process(EAST);
+    let client = operator.client();
+    shop.world.spawn(&operator, async move { client.delete_group("pay").await });
+    shop.wait(2);
+    shop.world.kill_client(operator.id);
+    shop.world.clear_filter();
+    assert_eq!(shop.run(EAST, async |client| client.groups().await), Ok(vec![]));
+    shop.wait(LONGER_THAN_RETENTION);
+    shop.order(EAST);
+    assert_eq!(shop.trim_behind_a_snapshot(EAST), Ok(vec![]));
+}
