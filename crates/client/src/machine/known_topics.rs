@@ -40,8 +40,8 @@ pub struct KnownTopics {
     pub(super) deleted: usize,
     /// It rises with each change that readers must look at.
     pub(super) revision: u64,
-    /// As in [`sennit_wire::Placing`].
-    pub(super) placing: Option<Epoch>,
+    /// The client has placed a key, so its appends name a fence.
+    is_placing: bool,
 }
 
 impl KnownTopics {
@@ -129,17 +129,18 @@ impl KnownTopics {
     /// Has the client's appends name a fence from now on. Returns whether it knows where the topic's keys go.
     #[inline]
     pub(super) fn begin_placing(&mut self, id: TopicId) -> bool {
-        if self.news.fence == Epoch(0) && self.placing.is_some() {
+        if self.news.fence == Epoch(0) && self.is_placing {
             return true;
         }
         let Some(known) = self.topics.get(&id).filter(|it| it.topic.may_be_raised()) else { return true };
-        self.placing.get_or_insert(self.news.fence);
+        self.is_placing = true;
         known.fence == self.news.fence && !known.topic.is_being_raised()
     }
 
-    /// Whether the topic's keys are known not to have moved since the fence that the client's appends name.
-    pub(super) fn has_kept_its_count(&mut self, id: TopicId) -> bool {
-        self.begin_placing(id) && self.get(&id).and_then(Topic::last_raise).map(|it| it.epoch) <= self.placing
+    /// As in [`sennit_wire::Placing`], for an append that is placed now.
+    #[inline]
+    pub(super) fn placing_fence(&self) -> Option<Epoch> {
+        self.is_placing.then_some(self.news.fence)
     }
 
     /// Returns whether a run with these keys need wait no longer. Otherwise it has the client ask for a loose period.

@@ -351,7 +351,7 @@ impl ClientCore {
         self.view.ping(now);
         self.advance_placing(now);
         self.appends.advance(now, &mut self.view);
-        self.complete_replayed();
+        self.appends.replay.forwards.advance(&mut self.view.wakers);
         self.verify_guards(now);
         self.check_topics(now);
         self.calls.advance(now, &mut self.view);

@@ -225,6 +225,31 @@ fn entries_that_share_batches_with_a_deleted_topics_keep_their_order() {
     });
 }
 
+/// BUG-3200's first fix waited for every named writer.
+#[test]
+fn a_deletion_does_not_hold_a_clients_appends_behind_a_named_writers() {
+    let mut world = World::healthy(Shape::plain(1));
+    let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
+    let old = run(&mut world, &application, async |client| fill(client, 3, "a").await);
+    world.drop_messages(|it| {
+        matches!(it.response(), Some(Response::TopicNews { .. }))
+            || matches!(it.request(), Some(Request::Append(it)) if it.number > 0)
+    });
+    run(&mut world, &operator, async |client| client.delete_topic("orders").await.unwrap());
+    run(&mut world, &application, async move |client| {
+        let (session, writer) = (client.session(), client.writer("billing").await.unwrap());
+        let stuck = writer.submit(1, [0], "stuck").await;
+        let innocent = session.submit(0, "innocent").await;
+        let behind = session.submit(0, "behind").await;
+        for shard in old.shards() {
+            drop(session.submit(shard, "late").await);
+        }
+        assert!(innocent.await.unwrap() < behind.await.unwrap());
+        session.append(0, "later").await.unwrap();
+        assert_eq!(stuck.try_result(), None);
+    });
+}
+
 /// Three regions create, fill, read and delete one name at random, with counts of their own. Each entry says which topic it was for.
 #[test]
 fn a_topic_has_only_its_own_entries_through_racing_deletions_splits_and_crashes() {

@@ -840,6 +840,62 @@ fn a_fence_does_not_hold_a_clients_appends_behind_one_to_a_silent_lane() {
     assert!(first < second);
 }
 
+/// BUG-3307. The raise never ends for this client, so one entry of the refused batch cannot be placed again.
+#[test]
+fn an_entry_that_waits_for_a_raise_holds_back_no_other_topics() {
+    let mut shop = Shop::open(1);
+    let (writer, ready) =
+        shop.start(EAST, async |client, topic| client.session().append(&topic, entry(0)).await);
+    shop.wait(&ready).unwrap();
+    shop.raise(EAST, 8);
+    shop.world.drop_messages(|it| {
+        matches!(it.response(), Some(Response::Topics { .. } | Response::TopicNews { .. }))
+    });
+    let (client, topic) = (writer.client(), shop.topic.clone());
+    let passed = shop.world.spawn(&writer, async move {
+        let (session, mut others) = (client.session(), Vec::new());
+        let waiting = session.submit(&topic, entry(1)).await;
+        for shard in 0..5 {
+            others.push(session.submit(shard, "beside it").await);
+        }
+        for (shard, pending) in (0..5).zip(others) {
+            assert!(pending.await.unwrap() < session.append(shard, "later").await.unwrap());
+        }
+        session.append_atomic([0, 1], "atomic").await.unwrap();
+        [waiting]
+    });
+    shop.world.run_for(Duration::from_secs(2));
+    let [waiting] = passed.take().expect("they wait for the raise");
+    assert_eq!(waiting.try_result(), None);
+    shop.world.clear_filter();
+    shop.world.block_on(&writer, waiting).unwrap();
+}
+
+#[test]
+fn a_key_that_has_moved_stays_behind_its_entry_on_a_silent_lane() {
+    let mut shop = Shop::open(0);
+    let old_lanes = shop.run(EAST, async |client, topic| {
+        Vec::from_iter(topic.shards().map(|shard| client.cluster().layout().of(EAST).lane_of(shard)))
+    });
+    shop.world.drop_messages(
+        move |it| matches!(it.request(), Some(Request::Append(it)) if old_lanes.contains(&it.lane)),
+    );
+    let (_, numbers) = shop.start(EAST, async |client, topic| {
+        let (session, mut all) = (client.session(), Vec::new());
+        for number in 0..KEYS {
+            all.push(session.submit(&topic, entry(number)).await);
+        }
+        client.resize_topic("orders", 8).await.unwrap();
+        let later = (KEYS..2 * KEYS).map(|number| session.submit(&topic, entry(number)));
+        all.extend(futures::future::join_all(later).await);
+        futures::future::try_join_all(all).await.unwrap();
+        Vec::from_iter(read(&client, &topic, Start::Beginning).await.iter().map(number))
+    });
+    shop.world.run_for(Duration::from_secs(3));
+    shop.world.clear_filter();
+    assert_each_once_in_key_order(&shop.wait(&numbers), 2 * KEYS);
+}
+
 #[test]
 #[ignore = "open bug: BUG-3006"]
 #[should_panic(expected = "BadShardList")]

@@ -98,21 +98,24 @@ impl BufferBudget {
 
     /// `lane` is the one that the batch was for.
     pub fn release(&mut self, lane: Lane, batch: &Batch, wakers: &mut Vec<Waker>) {
-        self.bytes -= batch.bytes;
-        let layout = self.layout;
-        let mut release = |lane, sequence: Sequence| {
-            self.lane(lane).bytes[sequence as usize] -= batch.bytes;
-            if self.check(lane, sequence).is_ok() {
-                wakers.append(&mut self.lane(lane).waiting);
-            }
+        let Body::Atomic { shards, .. } = &batch.body else {
+            return self.release_entry(lane, batch.bytes, wakers);
         };
-        match &batch.body {
-            Body::Batch(_) | Body::Run(..) | Body::Keyed(..) | Body::Claim(..) => {
-                release(lane, Sequence::Batches)
-            }
-            Body::Atomic { shards, .. } => {
-                lanes_of(layout, lane, shards).for_each(|lane| release(lane, Sequence::Atomics))
-            }
+        self.bytes -= batch.bytes;
+        for lane in lanes_of(self.layout, lane, shards) {
+            self.release_in(lane, Sequence::Atomics, batch.bytes, wakers);
+        }
+    }
+
+    pub fn release_entry(&mut self, lane: Lane, bytes: usize, wakers: &mut Vec<Waker>) {
+        self.bytes -= bytes;
+        self.release_in(lane, Sequence::Batches, bytes, wakers);
+    }
+
+    fn release_in(&mut self, lane: Lane, sequence: Sequence, bytes: usize, wakers: &mut Vec<Waker>) {
+        self.lane(lane).bytes[sequence as usize] -= bytes;
+        if self.check(lane, sequence).is_ok() {
+            wakers.append(&mut self.lane(lane).waiting);
         }
     }
 

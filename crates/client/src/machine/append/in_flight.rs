@@ -8,12 +8,12 @@
 //! An append gets its serial and its `after` when it is first sent. One that never was has used no
 //! serial, and can be failed for certain.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Lane, NodeId, Numbering, Placing, Request, RunOffset, Sequence,
+    Anchor, Append, AppendId, Body, Epoch, Lane, NodeId, Numbering, Placing, Request, RunOffset, Sequence,
     SignedCommit, Stamp, Time, WRITER_WINDOW, WriterId,
 };
 
@@ -53,7 +53,7 @@ pub struct Batch {
     pub sessions: Vec<(SessionState, u32)>,
     pub completion: Arc<Completion>,
     pub redo: Redo,
-    /// Its fence is set when it is first sent.
+    /// An atomic append's fence is set when it is queued, and a batch's when it is first sent.
     pub placing: Placing,
     /// All of its entries are from [synchronous callers](super::pace).
     pub is_synchronous: bool,
@@ -100,10 +100,14 @@ pub struct InFlight {
     is_turned_away: bool,
     /// As in [`Placing`], for all that it sends until it has been emptied and replayed.
     pub follows_refused: bool,
+    /// The fence that its batches name. None of them was placed as of an earlier one.
+    pub fence: Epoch,
+    /// Those that the lane has refused, and that will be placed again, by their serials.
+    pub refused: BTreeMap<u64, Batch>,
 }
 
 impl InFlight {
-    pub fn new(writer: WriterId, lane: Lane, sequence: Sequence) -> Self {
+    pub fn new(writer: WriterId, lane: Lane, sequence: Sequence, fence: Epoch) -> Self {
         Self {
             writer,
             lane,
@@ -121,6 +125,8 @@ impl InFlight {
             resends: 0,
             is_turned_away: false,
             follows_refused: false,
+            fence,
+            refused: BTreeMap::new(),
         }
     }
 
@@ -136,9 +142,10 @@ impl InFlight {
         self.sent.is_empty() && self.waiting.is_empty()
     }
 
-    /// Sent or not, oldest first.
-    pub fn unfinished(&self) -> impl Iterator<Item = &Batch> + Clone {
-        self.sent.iter().flatten().map(|sent| &sent.batch).chain(&self.waiting)
+    /// Whether it sends nothing new until its batches have been [placed again](super::placing).
+    pub fn is_paused(&self, view: &View) -> bool {
+        self.sequence == Sequence::Batches
+            && (self.follows_refused || Some(self.fence) < view.topics.placing_fence())
     }
 
     /// Whether a batch added now would go at once, given a head to send it to.
@@ -180,6 +187,7 @@ impl InFlight {
             self.resend_at = now + self.resend_delay(self.resends.min(3), view);
         }
         while self.has_serial()
+            && !self.is_paused(view)
             && let Some(mut batch) = self.waiting.pop_front_if(|next| next.is_anchored(view) == Some(true))
         {
             // A bookmark may come from another client, which has seen more than this one.
@@ -196,7 +204,9 @@ impl InFlight {
             if self.sent.is_empty() {
                 self.resend_at = now + self.resend_delay(0, view);
             }
-            batch.placing.fence = view.topics.placing;
+            if self.sequence == Sequence::Batches {
+                batch.placing.fence = view.topics.placing_fence().and(Some(self.fence));
+            }
             batch.placing.is_only_for_repeat = matches!(batch.redo, Redo::Never(_));
             self.in_flight_bytes += batch.bytes;
             self.sent.push_back(Some(SentBatch { batch, after, once_at: Some(now) }));
@@ -296,7 +306,9 @@ impl InFlight {
 
     /// The oldest batch if its time is up, and whether it was ever sent.
     pub fn pop_expired(&mut self, now: Time, view: &mut View) -> Option<(Batch, bool)> {
-        if now < self.deadline() {
+        if let Some(oldest) = self.refused.first_entry().filter(|it| it.get().deadline <= now) {
+            Some((oldest.remove(), false))
+        } else if now < self.deadline() {
             None
         } else if self.sent.is_empty() {
             Some((self.waiting.pop_front()?, false))
@@ -337,6 +349,7 @@ impl InFlight {
     }
 
     pub fn wake_at(&self) -> Time {
-        self.resend_at.min(self.deadline())
+        let refused_at = self.refused.values().next().map_or(Time::NEVER, |batch| batch.deadline);
+        self.resend_at.min(self.deadline()).min(refused_at)
     }
 }

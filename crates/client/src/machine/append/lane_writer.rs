@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Placing, Sequence, Shard,
-    Time, WriterId, put_batch_entry,
+    Body, Epoch, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Placing, Sequence,
+    Shard, Time, WriterId, put_batch_entry,
 };
 
 use super::destination::Destination;
@@ -58,12 +58,12 @@ pub struct LaneWriter {
 }
 
 impl LaneWriter {
-    pub fn new(writer: WriterId, lane: Lane) -> Self {
+    pub fn new(writer: WriterId, lane: Lane, fence: Epoch) -> Self {
         Self {
             lane,
             open: None,
-            batches: InFlight::new(writer, lane, Sequence::Batches),
-            atomics: InFlight::new(writer, lane, Sequence::Atomics),
+            batches: InFlight::new(writer, lane, Sequence::Batches, fence),
+            atomics: InFlight::new(writer, lane, Sequence::Atomics, fence),
             last_bytes: 0,
             is_dirty: false,
         }
@@ -77,7 +77,24 @@ impl LaneWriter {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.open.is_none() && self.batches.is_empty() && self.atomics.is_empty()
+        !self.has_batches() && self.atomics.is_empty() && self.atomics.refused.is_empty()
+    }
+
+    fn has_batches(&self) -> bool {
+        self.open.is_some() || !self.batches.is_empty() || !self.batches.refused.is_empty()
+    }
+
+    /// Whether it has batches whose keys may have been placed before this fence.
+    pub fn is_behind(&self, fence: Epoch) -> bool {
+        self.batches.fence < fence && self.has_batches()
+    }
+
+    /// Ends a pause, and gives up all that was refused or held back in it, in order.
+    pub fn take_for_replay(&mut self, tuning: &Tuning) -> impl Iterator<Item = Batch> {
+        self.close_batch(tuning);
+        self.batches.follows_refused = false;
+        let refused = [&mut self.atomics.refused, &mut self.batches.refused].map(std::mem::take);
+        refused.into_iter().flat_map(|it| it.into_values()).chain(self.batches.waiting.drain(..))
     }
 
     /// How many entries the open batch has.

@@ -16,6 +16,7 @@ mod lane_writer;
 mod named;
 mod numberer;
 mod pace;
+mod parked;
 mod pending;
 mod placing;
 mod redo;
@@ -41,10 +42,11 @@ use self::lane_writer::LaneWriter;
 pub use self::named::{NamedWriter, OpenWriter};
 use self::numberer::Numberer;
 pub use self::pace::Pace;
+use self::parked::Line;
 use self::pending::BatchOutcome;
 pub(super) use self::pending::Completion;
 pub use self::pending::{KeyedPending, Pending};
-use self::placing::{RefusedBatch, Replay};
+use self::placing::Replay;
 use self::redo::Redo;
 pub use self::run::{PendingRun, Run, RunReceipt};
 use super::view::View;
@@ -84,8 +86,10 @@ pub struct Appends {
 }
 
 impl WriterCore {
-    fn new(id: WriterId, lanes: u16, states: &[WriterState]) -> Self {
-        let lane_writers = (0..lanes).map(|lane| LaneWriter::new(id, Lane(lane))).collect();
+    fn new(id: WriterId, view: &View, states: &[WriterState]) -> Self {
+        let lane_writers = (0..view.layout.lanes)
+            .map(|lane| LaneWriter::new(id, Lane(lane), view.topics.news.fence))
+            .collect();
         Self {
             lane_writers,
             numberer: Numberer::new(states),
@@ -112,7 +116,7 @@ impl Appends {
         let own = WriterId { key: view.random.u64(..), incarnation: 0 };
         Self {
             own,
-            writers: [(own, WriterCore::new(own, view.layout.lanes, &[]))].into(),
+            writers: [(own, WriterCore::new(own, view, &[]))].into(),
             budget: BufferBudget::new(view.layout, &view.tuning),
             grants: Grants::everything(),
             dirty: Vec::new(),
@@ -198,6 +202,9 @@ impl Appends {
             Receipt::Refused(refusal) => Err(refusal.into()),
             Receipt::TooOld => Err(AppendError::Unknown(Unknown::TooOld)),
         };
+        if let Receipt::Refused(Refusal::Resized(_) | Refusal::BatchedWithDeleted) = receipt {
+            self.replay.settled_at = None;
+        }
         let Some(lane_writer) = self.lane_writer(id.writer, lane) else { return };
         let goes_on = matches!(receipt, Receipt::Stamped(_) | Receipt::Refused(Refusal::Resized(_)));
         let Some(batch) = lane_writer.window(id.sequence).complete(now, id.serial, goes_on, view) else {
@@ -215,15 +222,13 @@ impl Appends {
             _ => false,
         };
         if is_to_be_replayed {
-            let may_have_deleted = lane_writer.batches.follows_refused;
             let Redo::Never(refusal) = batch.redo else {
-                self.replay.refused.push(RefusedBatch {
-                    writer: id.writer,
-                    lane,
-                    serial: id.serial,
-                    batch,
-                    may_have_deleted,
-                });
+                if id.writer == self.own && id.sequence == Sequence::Atomics {
+                    self.replay.parked.add(id.writer, vec![(lane, batch)]);
+                } else {
+                    let lane_writer = self.lane_writer(id.writer, lane).expect("it had the batch");
+                    lane_writer.window(id.sequence).refused.insert(id.serial, batch);
+                }
                 return self.mark_dirty(id.writer, lane);
             };
             outcome = Err(refusal.into());
@@ -290,9 +295,9 @@ impl Appends {
     pub fn advance(&mut self, now: Time, view: &mut View) {
         if now >= self.next_due {
             self.next_due = Time::NEVER;
-            self.writers.retain(|_, writer| {
+            self.writers.retain(|id, writer| {
                 !writer.is_closed
-                    || !self.replay.refused.is_empty()
+                    || self.replay.parked.has(&Line::Writer(*id))
                     || !writer.lane_writers.iter().all(LaneWriter::is_empty)
             });
             view.layout.all_lanes().for_each(|lane| self.mark_lane_dirty(lane, |_| {}));

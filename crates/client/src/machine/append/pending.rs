@@ -1,5 +1,6 @@
 //! An append's outcome, shared by all the entries of its batch so that none needs one of its own.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
@@ -16,21 +17,38 @@ pub type BatchOutcome = Result<(Stamp, Anchor, Option<u64>), AppendError>;
 pub struct Completion {
     outcome: OnceLock<BatchOutcome>,
     /// In place of that, if its entries were placed again.
-    each: OnceLock<Vec<Result<Stamp, AppendError>>>,
-    waiting: Mutex<Vec<Waker>>,
+    each: OnceLock<Vec<OnceLock<Result<Stamp, AppendError>>>>,
+    /// By their entries' places, and then by when they came.
+    waiting: Mutex<BTreeMap<(u32, u32), Waker>>,
     /// A run's, if it came before the outcome.
     pub(super) run_offset: OnceLock<Box<RunOffset>>,
 }
 
+/// Where one entry of a batch that was placed again gets its outcome.
+pub struct EntryOutcome {
+    completion: Arc<Completion>,
+    place: u32,
+}
+
+impl EntryOutcome {
+    pub fn complete(&self, outcome: Result<Stamp, AppendError>, wakers: &mut Vec<Waker>) {
+        let each = self.completion.each.get().expect("it has been split");
+        each[self.place as usize].set(outcome).expect("an append is settled once");
+        let waiting = self.completion.waiting.lock();
+        wakers.extend(waiting.range((self.place, 0)..(self.place + 1, 0)).map(|(_, waker)| waker.clone()));
+    }
+}
+
 impl Completion {
-    pub fn complete_each(&self, outcomes: Vec<Result<Stamp, AppendError>>, wakers: &mut Vec<Waker>) {
-        self.each.set(outcomes).expect("an append is settled once");
-        wakers.append(&mut self.waiting.lock());
+    /// Lets each of the batch's entries have an outcome of its own, in its own time.
+    pub fn split(self: &Arc<Self>, entries: u32) -> impl Iterator<Item = EntryOutcome> {
+        self.each.set(vec![OnceLock::new(); entries as usize]).expect("an append is settled once");
+        (0..entries).map(|place| EntryOutcome { completion: self.clone(), place })
     }
 
     pub fn complete(&self, outcome: BatchOutcome, wakers: &mut Vec<Waker>) {
         self.outcome.set(outcome).expect("an append is settled once");
-        wakers.append(&mut self.waiting.lock());
+        wakers.extend(std::mem::take(&mut *self.waiting.lock()).into_values());
     }
 }
 
@@ -69,7 +87,7 @@ impl Pending {
     pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
         match self.completion.outcome.get() {
             Some(outcome) => Some(outcome.map(|(first, ..)| first.plus(self.place.into()))),
-            None => Some(self.completion.each.get()?[self.place as usize]),
+            None => self.completion.each.get()?[self.place as usize].get().copied(),
         }
     }
 }
@@ -87,13 +105,8 @@ impl Future for Pending {
         if let Some(outcome) = this.try_result() {
             return Poll::Ready(outcome);
         }
-        match this.waker {
-            Some(place) => waiting[place as usize].clone_from(context.waker()),
-            None => {
-                this.waker = Some(waiting.len() as u32);
-                waiting.push(context.waker().clone());
-            }
-        }
+        let turn = *this.waker.get_or_insert(waiting.len() as u32);
+        waiting.insert((this.place, turn), context.waker().clone());
         Poll::Pending
     }
 }

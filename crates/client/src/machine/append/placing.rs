@@ -1,114 +1,123 @@
 //! Placing keys while counts of shards are raised (K4).
 //!
 //! ```text
-//! hear of a fence ──▶ hold new appends ──▶ all older ones are answered, ──▶ place the refused ones again, ──▶ go on
-//!                                          and the topics are looked up      in their order
+//! hear of a fence ──▶ pause each lane ──▶ all that it was sent ──▶ park its batches' entries, ──▶ queue each again once
+//!                                         is answered              and go on                      its keys can be placed
 //! ```
 //!
-//! Every append names the fence as of which the client places keys, and a lane with a later one refuses it. So what a lane
-//! refuses is a suffix of what it was sent, whatever the topics, and nothing overtakes it. See journal/410.
+//! Every append names the fence as of which its keys were placed, and a lane with a later one refuses it. So the batches that a
+//! lane refuses are a suffix of what it was sent, whatever the topics, and nothing overtakes them. See journal/410.
 //!
 //! A lane also refuses a batch that has a deleted topic among others, and those behind it. They are replayed in the same way.
+//!
+//! A silent lane, or a raise that cannot finish, holds back only what is ordered behind it (BUG-3307):
+//!
+//! | What waits | For what | Why |
+//! |---|---|---|
+//! | A lane's batches | Those that the lane was sent before the fence | A shard's order |
+//! | A key that has moved | The batches of the lane that it has left | A key's order |
+//! | A topic's single-shard appends | Those of the topic that are parked | Both |
+//! | A named writer | All of its own appends | Each lane must get an era's numbers in order (D7) |
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Body, Lane, Refusal, Sequence, Stamp, Time, TopicId, WriterId, batch_entries};
+use sennit_wire::{Body, Epoch, Lane, Refusal, Sequence, Time, TopicId, WriterId};
 
+use super::parked::{Forwards, Line, Parked, ParkedAppend, ParkedLines};
 use super::redo::Redo;
-use super::submit::Sender;
-use super::{Batch, Completion, Destinations, LaneWriter, NoRoom, Pending};
-use crate::machine::{ClientCore, SessionState};
+use super::submit::{Sender, keyed_topics};
+use super::{Batch, Destination, LaneWriter, NoRoom};
+use crate::machine::ClientCore;
 use crate::{AppendError, Refused};
 
-/// How often appends that are held try again.
+/// How often appends that are held or parked try again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A replay waits this long for a silent lane, unless that has appends whose keys have moved.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
+/// A line on which nothing has been held for this long begins its wait afresh.
+const HOLD_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Replay {
-    /// They still take their room.
-    pub refused: Vec<RefusedBatch>,
-    replayed: Vec<ReplayedBatch>,
-    /// When an append was first held, since the client last knew all of its topics' counts.
-    held_since: Option<Time>,
+    /// The fence that all batches name. None while some lane is paused, or some append is parked.
+    pub settled_at: Option<Epoch>,
+    pub parked: ParkedLines,
+    pub forwards: Forwards,
+    holds: BTreeMap<Line, Hold>,
     pub retry_at: Option<Time>,
 }
 
-pub struct RefusedBatch {
-    pub writer: WriterId,
-    pub lane: Lane,
-    pub serial: u64,
-    pub batch: Batch,
-    /// One of its topics may be deleted, so each must go in a batch of its own.
-    pub may_have_deleted: bool,
-}
-
-/// A batch whose entries now have outcomes of their own.
-struct ReplayedBatch {
-    completion: Arc<Completion>,
-    outcomes: Vec<Result<Stamp, AppendError>>,
-    rest: VecDeque<Pending>,
-}
-
-struct RefusedEntry<'a> {
-    /// The index of its batch, and its place there.
-    batch: usize,
-    place: u32,
-    sender: Sender<'a>,
-    to: Destinations,
-    data: &'a [u8],
-}
-
-impl RefusedBatch {
-    fn session_of(&self, place: u32) -> &SessionState {
-        let sessions = &self.batch.sessions;
-        &sessions[sessions.partition_point(|(_, last)| *last < place)].0
-    }
-
-    fn entries(&self, index: usize) -> Vec<RefusedEntry<'_>> {
-        let entry = |place, number, to, data| {
-            let sender = Sender { session: self.session_of(place), writer: self.writer, number };
-            RefusedEntry { batch: index, place, sender, to, data }
-        };
-        match (&self.batch.body, &self.batch.redo) {
-            (Body::Atomic { data, .. }, Redo::Atomic(atomic)) => {
-                vec![entry(0, self.batch.number, atomic.0.clone(), &data[..])]
-            }
-            (Body::Batch(encoded), Redo::Entries(notes)) => {
-                let mut notes = notes.chunk_by(|one, next| one.place == next.place).peekable();
-                let mut entries = Vec::new();
-                for ((shard, data), place) in batch_entries(encoded).flatten().zip(0..) {
-                    entries.push(match notes.next_if(|own| own[0].place == place) {
-                        Some(own) => entry(place, own[0].number, own.iter().map(|it| it.to).collect(), data),
-                        None => entry(place, 0, Destinations::from_slice(&[shard.into()]), data),
-                    });
-                }
-                entries
-            }
-            _ => unreachable!("any other is sent again whole"),
-        }
-    }
+/// When a line's new appends were first and last turned away.
+struct Hold {
+    first: Time,
+    last: Time,
 }
 
 impl ClientCore {
-    /// Whether an append can be queued now, if it depends on the counts of these topics.
+    /// Whether the client knows where these topics' keys go.
     #[inline]
     pub(super) fn can_place(&mut self, mut topics: impl Iterator<Item = TopicId>) -> bool {
-        let known = &mut self.view.topics;
-        topics.all(|topic| known.begin_placing(topic))
-            && known.placing.is_none_or(|fence| fence == known.news.fence)
-            && self.appends.replay.refused.is_empty()
+        topics.all(|topic| self.view.topics.begin_placing(topic))
     }
 
-    /// Has an append that [cannot be placed](Self::can_place) wait, or gives its error if that has taken too long.
-    pub(super) fn hold(&mut self, now: Time, lane: Lane) -> Result<AppendError, NoRoom> {
+    #[inline]
+    fn is_settled(&self) -> bool {
+        self.appends.replay.settled_at == Some(self.view.topics.news.fence)
+    }
+
+    /// Whether a new entry of the client's own writer can be queued now, and overtake none that it must follow.
+    #[inline]
+    pub(super) fn can_queue_entry(&mut self, to: Destination) -> bool {
+        self.can_place(keyed_topics(&[to])) && (self.is_settled() || !self.must_follow_others(to))
+    }
+
+    fn must_follow_others(&self, to: Destination) -> bool {
+        let (topics, lanes) = (&self.view.topics, self.own_lane_writers());
+        let mut raises = to.hash.and(topics.raised(to.shard)).into_iter().flat_map(|it| it.own_raises());
+        self.appends.replay.parked.has(&Line::Topic(to.shard.topic()))
+            || raises.any(|raise| {
+                let left = topics.place_as_of(to, Epoch(raise.epoch.0.saturating_sub(1)));
+                lanes[usize::from(self.view.layout.lane_of(left).0)].is_behind(raise.epoch)
+            })
+    }
+
+    /// The same for a batch whose caller chose its shards.
+    pub(super) fn can_queue_whole(&mut self, line: &Line, redo: &Redo) -> bool {
+        let may_have_moved = |topic| {
+            let raise = self.view.topics.get(&topic).and_then(|it| it.last_raise());
+            raise.is_some_and(|raise| self.own_lane_writers().iter().any(|it| it.is_behind(raise.epoch)))
+        };
+        let must_follow_others = !self.is_settled()
+            && (self.appends.replay.parked.has(line)
+                || matches!(redo, Redo::Whole(Some((topic, _))) if may_have_moved(*topic)));
+        self.can_redo(redo) && !must_follow_others
+    }
+
+    /// The same for a named writer's append.
+    pub(super) fn can_queue_numbered(&mut self, writer: WriterId, to: &[Destination]) -> bool {
+        let is_ready = self.can_place(keyed_topics(to));
+        let mut lanes = self.appends.writers[&writer].lane_writers.iter();
+        let must_follow_others = !self.is_settled()
+            && (self.appends.replay.parked.has(&Line::Writer(writer))
+                || lanes.any(|it| it.batches.is_paused(&self.view)));
+        is_ready && !must_follow_others
+    }
+
+    fn can_redo(&mut self, redo: &Redo) -> bool {
+        self.can_place(redo.topics().into_iter())
+            && redo.keys().is_none_or(|keys| self.view.topics.prepare_for(keys))
+    }
+
+    /// Has an append that cannot be queued wait, or gives its error if that has taken too long.
+    pub(super) fn hold(&mut self, now: Time, line: Line, lane: Lane) -> Result<AppendError, NoRoom> {
         let replay = &mut self.appends.replay;
         replay.retry_at.get_or_insert(now + RETRY_INTERVAL);
-        let is_overdue = now - *replay.held_since.get_or_insert(now) >= self.view.tuning.timeout;
+        let hold = replay.holds.entry(line).or_insert(Hold { first: now, last: now });
+        if now - hold.last >= HOLD_MEMORY {
+            hold.first = now;
+        }
+        hold.last = now;
+        let is_overdue = now - hold.first >= self.view.tuning.timeout;
         match self.view.outage {
             Some(outage) => Ok(AppendError::Refused(Refused::Outage(outage))),
             None if is_overdue => Ok(AppendError::Refused(Refused::NeverSent(lane))),
@@ -131,152 +140,141 @@ impl ClientCore {
     }
 
     pub(in crate::machine) fn advance_placing(&mut self, now: Time) {
-        let known = &self.view.topics;
-        let is_behind = known.placing.is_some_and(|fence| fence < known.news.fence);
-        if is_behind || !self.appends.replay.refused.is_empty() {
-            self.expire_refused(now);
-            let is_drained = self.is_drained(now);
-            let (known, redos) =
-                (&mut self.view.topics, self.appends.replay.refused.iter().map(|it| &it.batch.redo));
-            let is_ready = is_drained
-                && redos.clone().flat_map(Redo::topics).all(|topic| known.begin_placing(topic))
-                && redos.filter_map(Redo::keys).all(|keys| known.prepare_for(keys));
-            if is_ready {
-                self.view.topics.placing = Some(self.view.topics.news.fence);
-                self.own_lane_writers().for_each(|it| it.batches.follows_refused = !it.batches.is_empty());
-                self.replay(now);
-                self.appends.replay.retry_at = Some(now);
-            } else {
-                self.appends.replay.retry_at.get_or_insert(now + RETRY_INTERVAL);
+        let mut is_due = self.appends.replay.retry_at.is_some_and(|at| at <= now);
+        if !self.is_settled() {
+            let has_paused_lanes = self.resume_drained_lanes();
+            for line in self.appends.replay.parked.lines() {
+                self.replay_line(now, &line);
             }
-        } else if known.are_all_checked() {
-            self.appends.replay.held_since = None;
+            let is_settled = !has_paused_lanes && self.appends.replay.parked.is_empty();
+            self.appends.replay.settled_at = is_settled.then_some(self.view.topics.news.fence);
+            is_due |= is_settled;
+        } else if self.view.topics.are_all_checked() {
+            self.appends.replay.holds.clear();
         }
         let replay = &mut self.appends.replay;
-        if replay.retry_at.is_some_and(|at| at <= now) {
-            replay.retry_at = (!replay.refused.is_empty()).then(|| now + RETRY_INTERVAL);
+        if is_due {
+            replay.retry_at = None;
             self.appends.budget.wake_all(&mut self.view.wakers);
         }
-    }
-
-    /// Whether every append is answered, but for those that a stopped lane may hold up without harm to others (BUG-3307).
-    fn is_drained(&mut self, now: Time) -> bool {
-        self.close_own_batches();
-        let (appends, view) = (&self.appends, &mut self.view);
-        let is_stuck = |batch: &Batch| batch.deadline + DRAIN_PATIENCE <= now + view.tuning.timeout;
-        let mut may_stay = |(lane, LaneWriter { batches, atomics, .. }): (u16, &LaneWriter)| {
-            let is_refused_here =
-                |it: &RefusedBatch| it.lane.0 == lane && it.batch.body.sequence() == Sequence::Batches;
-            let mut topics = batches.unfinished().chain(atomics.unfinished()).flat_map(|it| it.redo.topics());
-            (batches.is_empty() || !appends.replay.refused.iter().any(is_refused_here))
-                && atomics.waiting.is_empty()
-                && [batches, atomics].iter().all(|it| it.unfinished().next().is_none_or(is_stuck))
-                && topics.all(|topic| view.topics.has_kept_its_count(topic))
-        };
-        appends.writers.iter().all(|(id, writer)| match *id == appends.own {
-            true => (0..).zip(&writer.lane_writers).all(&mut may_stay),
-            false => writer.lane_writers.iter().all(LaneWriter::is_empty),
-        })
-    }
-
-    fn own_lane_writers(&mut self) -> impl Iterator<Item = &mut LaneWriter> {
-        self.appends.writers.get_mut(&self.appends.own).into_iter().flat_map(|own| &mut own.lane_writers)
-    }
-
-    fn close_own_batches(&mut self) {
-        let own = self.appends.writers.get_mut(&self.appends.own).expect("the client's own writer is open");
-        own.lane_writers.iter_mut().for_each(|it| it.close_batch(&self.view.tuning));
-    }
-
-    fn expire_refused(&mut self, now: Time) {
-        while let Some(index) = self.appends.replay.refused.iter().position(|it| it.batch.deadline <= now) {
-            let RefusedBatch { writer, lane, batch, .. } = self.appends.replay.refused.remove(index);
-            let error = AppendError::Refused(Refused::NeverSent(lane));
-            self.appends.finish(writer, lane, batch, Err(error), &mut self.view);
+        if replay.settled_at.is_none() {
+            replay.retry_at.get_or_insert(now + RETRY_INTERVAL);
         }
     }
 
-    /// Queues again all that was refused. It had room before, so it needs none now.
-    fn replay(&mut self, now: Time) {
-        let mut refused = std::mem::take(&mut self.appends.replay.refused);
-        refused.sort_by_key(|it| (it.writer, it.lane, it.serial));
-        let (own, named): (Vec<_>, Vec<_>) =
-            refused.into_iter().partition(|it| it.writer == self.appends.own);
-        self.appends.budget.is_lifted = true;
-        for refused in own {
-            match refused.batch.redo {
-                Redo::Whole(_) | Redo::Loosely(_) => self.replay_whole(now, refused),
-                _ => self.replay_entries(now, &[refused]),
+    /// Parks the batches of each paused lane that has had its answers. Returns whether any lane is still paused.
+    fn resume_drained_lanes(&mut self) -> bool {
+        let (appends, view) = (&mut self.appends, &self.view);
+        let mut has_paused_lanes = false;
+        for (&id, writer) in &mut appends.writers {
+            let is_answered = |it: &LaneWriter| it.batches.in_flight() == 0 && it.atomics.is_empty();
+            let may_resume = id == appends.own || writer.lane_writers.iter().all(is_answered);
+            let mut batches = Vec::new();
+            for (lane_writer, lane) in writer.lane_writers.iter_mut().zip((0..).map(Lane)) {
+                if lane_writer.batches.is_paused(view) {
+                    if !may_resume || lane_writer.batches.in_flight() > 0 {
+                        has_paused_lanes = true;
+                        continue;
+                    }
+                    batches.extend(lane_writer.take_for_replay(&view.tuning).map(|batch| (lane, batch)));
+                }
+                lane_writer.batches.fence = view.topics.news.fence;
             }
+            appends.replay.parked.add(id, batches);
         }
-        for batches in named.chunk_by(|one, next| one.writer == next.writer) {
-            self.begin_era(batches[0].writer);
-            self.replay_entries(now, batches);
+        has_paused_lanes
+    }
+
+    fn own_lane_writers(&self) -> &[LaneWriter] {
+        &self.appends.writers[&self.appends.own].lane_writers
+    }
+
+    /// Queues a line's appends again, as far as they can be placed. They had room before, so they need none now.
+    fn replay_line(&mut self, now: Time, line: &Line) {
+        let (mut queue, mut has_begun) = (self.appends.replay.parked.take(line), false);
+        let writer = if let Line::Writer(id) = line { *id } else { self.appends.own };
+        self.appends.budget.is_lifted = true;
+        while let Some(parked) = queue.pop_front_if(|it| it.deadline <= now || self.can_replay(it)) {
+            if parked.deadline <= now {
+                let error = AppendError::Refused(Refused::NeverSent(parked.lane));
+                self.fail_parked(writer, parked, error);
+                continue;
+            }
+            if !has_begun {
+                has_begun = true;
+                self.begin_era(writer);
+            }
+            self.replay(now, writer, parked);
         }
         self.appends.budget.is_lifted = false;
+        if has_begun {
+            // The line's topic may be deleted, so it shares no batch with another.
+            self.begin_era(writer);
+        }
+        self.appends.replay.parked.put_back(line, queue);
     }
 
-    fn replay_whole(&mut self, now: Time, refused: RefusedBatch) {
-        let RefusedBatch { writer, lane, batch, .. } = refused;
-        let batch =
+    fn can_replay(&mut self, parked: &Parked) -> bool {
+        match &parked.append {
+            ParkedAppend::Entry(entry) => self.can_place(keyed_topics(&entry.to)),
+            ParkedAppend::Whole(batch) => self.can_redo(&batch.redo),
+        }
+    }
+
+    fn fail_parked(&mut self, writer: WriterId, Parked { lane, append, .. }: Parked, error: AppendError) {
+        match append {
+            ParkedAppend::Entry(entry) => {
+                self.view.passing_failures += u64::from(error.is_passing());
+                self.appends.stop(writer, error, &mut self.view);
+                self.appends.budget.release_entry(lane, entry.room_bytes(), &mut self.view.wakers);
+                entry.outcome.complete(Err(error), &mut self.view.wakers);
+            }
+            ParkedAppend::Whole(batch) => {
+                self.appends.finish(writer, lane, *batch, Err(error), &mut self.view)
+            }
+        }
+    }
+
+    fn replay(&mut self, now: Time, writer: WriterId, Parked { lane, number, append, .. }: Parked) {
+        let (is_named, expectation) =
+            (writer != self.appends.own, "the budget is lifted, and its topics are known");
+        let batch = match append {
+            ParkedAppend::Whole(batch) => *batch,
+            ParkedAppend::Entry(entry) => {
+                let sender = Sender { session: &entry.session, writer, number };
+                let queued = match is_named {
+                    true => self.queue_numbered_again(now, sender, &entry.to, &entry.data),
+                    false => self.queue_entry(now, sender, &entry.to, &entry.data),
+                };
+                self.appends.budget.release_entry(lane, entry.room_bytes(), &mut self.view.wakers);
+                let shard = self.view.topics.place(entry.to[0]);
+                let order = (entry.to.len() == 1).then_some((writer, shard));
+                return self.appends.replay.forwards.add(order, queued.expect(expectation), entry.outcome);
+            }
+        };
+        let (Redo::Atomic(atomic), Body::Atomic { key, data, .. }) = (&batch.redo, &batch.body) else {
+            return self.replay_whole(now, lane, batch);
+        };
+        let sender = Sender { session: &batch.sessions[0].0, writer, number };
+        let queued = match is_named {
+            true => self.queue_numbered_again(now, sender, &atomic.0, data),
+            false => self.queue_atomic(now, sender, &atomic.0, *key, atomic.1.as_ref(), data),
+        };
+        self.appends.budget.release(lane, &batch, &mut self.view.wakers);
+        let outcome = batch.completion.split(1).next().expect("it has one entry");
+        self.appends.replay.forwards.add(None, queued.expect(expectation), outcome);
+    }
+
+    fn replay_whole(&mut self, now: Time, lane: Lane, batch: Batch) {
+        let mut batch =
             Batch { redo: self.redo_whole(batch.redo), deadline: now + self.view.tuning.timeout, ..batch };
+        batch.placing.fence = self.view.topics.placing_fence();
+        let (writer, sequence) = (self.appends.own, batch.body.sequence());
         let lane_writer = self.appends.lane_writer(writer, lane).expect("the client's own writer is open");
-        let sequence = batch.body.sequence();
         if sequence == Sequence::Batches {
             lane_writer.close_batch(&self.view.tuning);
         }
         lane_writer.window(sequence).waiting.push_back(batch);
         self.appends.mark_dirty(writer, lane);
-    }
-
-    /// The batches are one writer's. If that is named, their entries go in the order of their numbers.
-    fn replay_entries(&mut self, now: Time, batches: &[RefusedBatch]) {
-        let mut entries =
-            Vec::from_iter(batches.iter().enumerate().flat_map(|(index, it)| it.entries(index)));
-        let apart = |entry: &RefusedEntry| {
-            entry.to[0].shard.topic().filter(|_| batches[entry.batch].may_have_deleted)
-        };
-        entries.sort_by_key(|entry| (entry.sender.number, apart(entry)));
-        let mut last_apart = None;
-        let mut pendings = Vec::from_iter(batches.iter().map(|_| BTreeMap::new()));
-        for entry in entries {
-            if apart(&entry) != last_apart {
-                last_apart = apart(&entry);
-                self.close_own_batches();
-            }
-            let RefusedEntry { batch, place, sender, to, data } = entry;
-            let Batch { body, redo, .. } = &batches[batch].batch;
-            let queued = match redo {
-                _ if sender.writer != self.appends.own => self.queue_numbered_again(now, sender, &to, data),
-                Redo::Atomic(atomic) => {
-                    self.queue_atomic(now, sender, &to, body.key(), atomic.1.as_ref(), data)
-                }
-                _ => self.queue_entry(now, sender, &to, data),
-            };
-            pendings[batch].insert(place, queued.expect("the budget is lifted, and its topics are known"));
-        }
-        if last_apart.is_some() {
-            self.close_own_batches();
-        }
-        for (RefusedBatch { lane, batch, .. }, rest) in batches.iter().zip(pendings) {
-            self.appends.budget.release(*lane, batch, &mut self.view.wakers);
-            let rest = rest.into_values().collect();
-            let replayed = ReplayedBatch { completion: batch.completion.clone(), outcomes: Vec::new(), rest };
-            self.appends.replay.replayed.push(replayed);
-        }
-    }
-
-    /// Gives the entries that were placed again their outcomes.
-    pub(in crate::machine) fn complete_replayed(&mut self) {
-        self.appends.replay.replayed.retain_mut(|ReplayedBatch { completion, outcomes, rest }| {
-            while let Some(outcome) = rest.front().and_then(Pending::try_result) {
-                outcomes.push(outcome);
-                rest.pop_front();
-            }
-            if rest.is_empty() {
-                completion.complete_each(std::mem::take(outcomes), &mut self.view.wakers);
-            }
-            !rest.is_empty()
-        });
     }
 }

@@ -21,17 +21,24 @@ impl Redo {
         if let Self::Loosely(keys) = self { Some(*keys) } else { None }
     }
 
-    /// Those whose counts it depends on.
+    /// Those whose counts it depends on as a whole.
     pub fn topics(&self) -> Vec<TopicId> {
-        let topic = |to: &Destination| to.shard.topic();
         match self {
-            Self::Entries(notes) => notes.iter().filter_map(|note| topic(&note.to)).collect(),
-            Self::Atomic(atomic) => atomic.0.iter().filter_map(topic).collect(),
+            Self::Atomic(atomic) => atomic_topics(&atomic.0, atomic.1.as_ref()),
             Self::Whole(placed_by) => placed_by.iter().map(|(topic, _)| *topic).collect(),
             Self::Loosely(keys) => Vec::from_iter(keys.shard.topic()),
-            Self::Never(_) => Vec::new(),
+            Self::Entries(_) | Self::Never(_) => Vec::new(),
         }
     }
+}
+
+/// The topics whose counts an atomic append depends on, each once.
+pub fn atomic_topics(to: &[Destination], conditions: Option<&Conditions>) -> Vec<TopicId> {
+    let placed = to.iter().filter(|it| it.hash.is_some() || conditions.is_some());
+    let mut topics = Vec::from_iter(placed.filter_map(|it| it.shard.topic()));
+    topics.sort_unstable();
+    topics.dedup();
+    topics
 }
 
 pub struct EntryNote {

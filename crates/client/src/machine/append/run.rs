@@ -11,6 +11,7 @@ use sennit_wire::{
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
+use super::parked::Line;
 use super::redo::Redo;
 use super::{Batch, NoRoom, Pending};
 use super::{Destination, KeySpread, PlacedBy};
@@ -340,10 +341,9 @@ impl ClientCore {
         redo: Redo,
     ) -> Result<Pending, NoRoom> {
         let writer = self.appends.own;
-        let is_ready = self.can_place(redo.topics().into_iter())
-            && redo.keys().is_none_or(|keys| self.view.topics.prepare_for(keys));
-        if !is_ready {
-            return self.hold(now, lane).map(Pending::failed);
+        let line = Line::of_whole(&body, &redo);
+        if !self.can_queue_whole(&line, &redo) {
+            return self.hold(now, line, lane).map(Pending::failed);
         }
         self.appends.budget.check(lane, Sequence::Batches)?;
         let batch = Batch {

@@ -11,6 +11,8 @@ use sennit_wire::{
 };
 
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
+use super::parked::Line;
+use super::redo::atomic_topics;
 use super::{
     AppendKey, Batch, Conditions, Destination, Destinations, KeyedPending, NamedWriter, NoRoom, OpenWriter,
     Pending, Redo, WriterCore, key,
@@ -44,7 +46,7 @@ impl ClientCore {
         data: &[u8],
     ) -> Option<Pending> {
         let to = [to.into()];
-        if !self.can_place(keyed_topics(&to)) {
+        if !self.can_queue_entry(to[0]) {
             return None;
         }
         let shard = self.view.topics.place(to[0]);
@@ -67,7 +69,13 @@ impl ClientCore {
         shard: impl Into<Destination>,
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
-        self.queue_entry(now, Sender { session, writer: self.appends.own, number: 0 }, &[shard.into()], data)
+        let to = shard.into();
+        if !self.can_queue_entry(to) {
+            return self
+                .hold(now, Line::Topic(to.shard.topic()), self.first_lane(&[to]))
+                .map(Pending::failed);
+        }
+        self.queue_entry(now, Sender { session, writer: self.appends.own, number: 0 }, &[to], data)
     }
 
     /// Submits one entry to all of `shards`, given in any order.
@@ -141,8 +149,11 @@ impl ClientCore {
         let (last, era) = (writer.numberer.last, writer.numberer.era);
         if let Some(refusal) = writer.stopped {
             return Ok(Pending::failed(refusal));
-        } else if !self.can_place(keyed_topics(&to)) || !self.named_writer(named).enter_recreated(&to) {
-            return self.hold(now, self.first_lane(&to)).map(|error| self.refuse(sender, error));
+        } else if !self.can_queue_numbered(named.id(), &to) || !self.named_writer(named).enter_recreated(&to)
+        {
+            return self
+                .hold(now, Line::Writer(named.id()), self.first_lane(&to))
+                .map(|error| self.refuse(sender, error));
         }
         if number <= last
             || number < named.next_number()
@@ -158,11 +169,11 @@ impl ClientCore {
     }
 
     fn named_writer(&mut self, named: &NamedWriter) -> &mut WriterCore {
-        let open = || WriterCore::new(named.id(), self.view.layout.lanes, named.writer_states());
+        let open = || WriterCore::new(named.id(), &self.view, named.writer_states());
         self.appends.writers.entry(named.id()).or_insert_with(open)
     }
 
-    /// Has each lane count the writer's later batches apart, as placed by the present counts.
+    /// Closes the writer's batches. If it is named, each lane then counts its later ones apart, as placed by the present counts.
     pub(super) fn begin_era(&mut self, id: WriterId) {
         let writer = self.appends.writers.get_mut(&id).expect("it is open");
         writer.lane_writers.iter_mut().for_each(|lane_writer| lane_writer.close_batch(&self.view.tuning));
@@ -275,7 +286,7 @@ impl ClientCore {
         self.appends.budget.is_empty()
     }
 
-    /// All of `to` come to one shard.
+    /// All of `to` come to one shard, and can be placed.
     pub(super) fn queue_entry(
         &mut self,
         now: Time,
@@ -284,9 +295,6 @@ impl ClientCore {
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
-        if !self.can_place(keyed_topics(to)) {
-            return self.hold(now, self.first_lane(to)).map(|error| self.refuse(sender, error));
-        }
         let shard = self.view.topics.place(to[0]);
         let lane = self.view.layout.lane_of(shard);
         if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
@@ -317,12 +325,10 @@ impl ClientCore {
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
         let conditions = conditions.filter(|it| !it.is_empty());
-        let topics = to
-            .iter()
-            .filter(|it| it.hash.is_some() || conditions.is_some())
-            .filter_map(|it| it.shard.topic());
-        if !self.can_place(topics.clone()) {
-            return self.hold(now, self.first_lane(to)).map(|error| self.refuse(sender, error));
+        let topics = atomic_topics(to, conditions);
+        if !self.can_place(topics.iter().copied()) {
+            let held = self.hold(now, Line::Atomics(topics), self.first_lane(to));
+            return held.map(|error| self.refuse(sender, error));
         }
         let mut shards = Destination::shards(to, |it| self.view.topics.place(it));
         let mut placing = self.placing_of(to);
@@ -344,7 +350,7 @@ impl ClientCore {
         let redo = match excess.or(stale) {
             Some(refusal) if key.is_none() => return Ok(Pending::failed(refusal)),
             Some(refusal) => Redo::Never(refusal),
-            None if number > 0 || topics.count() > 0 => {
+            None if number > 0 || !topics.is_empty() => {
                 Redo::Atomic(Box::new((to.into(), conditions.cloned())))
             }
             None => Redo::Whole(None),
@@ -399,7 +405,12 @@ impl ClientCore {
             let keys = BTreeSet::from_iter(to.iter().filter_map(|it| it.shard.topic().zip(it.hash)));
             checksum64(&keys.to_bytes())
         });
-        Placing { first_shards: Vec::from_iter(first_shards), keys, ..Placing::default() }
+        Placing {
+            first_shards: Vec::from_iter(first_shards),
+            keys,
+            fence: topics.placing_fence(),
+            ..Placing::default()
+        }
     }
 
     fn resolve(
@@ -446,6 +457,6 @@ fn destinations(shards: &[impl Into<Destination> + Copy]) -> Destinations {
 }
 
 #[inline]
-fn keyed_topics(to: &[Destination]) -> impl Iterator<Item = TopicId> {
+pub(super) fn keyed_topics(to: &[Destination]) -> impl Iterator<Item = TopicId> {
     to.iter().filter_map(|it| it.hash.and(it.shard.topic()))
 }
