@@ -126,3 +126,29 @@ fn a_retry_is_given_no_stamp_for_an_entry_that_an_overrule_has_lost() {
     let stamp = retry(&mut world, later, 1).unwrap();
     assert_eq!(retry(&mut world, later, 1), Ok(stamp));
 }
+
+/// BUG-3302. The retry's key has left the lane that lost its entry.
+#[test]
+fn nor_is_it_after_a_raise() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let (layout, key) = (world.shape().cluster.layout(), undated_keys(&world, Lane(0)).next().unwrap());
+    let credit = async move |client: &Client, account: &str| {
+        let topic = client.topic("ledger").await.unwrap();
+        client.session().append_keyed(&key, [topic.key(account)], "+20").await
+    };
+    let account = run(&mut world, async move |client| {
+        let topic = client.create_topic("ledger", 4).await.unwrap();
+        let lane = |name: &String, count| {
+            layout.lane_of(topic.id().shard_for(name.as_bytes(), topic.key_hash(), count))
+        };
+        let mut names = (0..).map(|number: u32| number.to_string());
+        let account = names.find(|it| lane(it, 4) == KEYS_LANE && lane(it, 8) != KEYS_LANE).unwrap();
+        credit(&client, &account).await.unwrap();
+        client.resize_topic("ledger", 8).await.unwrap();
+        account
+    });
+    lose_and_overrule(&mut world);
+    let retry = run(&mut world, async move |client| credit(&client, &account).await);
+    assert!(retry.unwrap_err().to_string().contains("too old"));
+}

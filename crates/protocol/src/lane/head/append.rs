@@ -158,7 +158,13 @@ impl Head {
                         self.builder.on_commit(pending.reply_to().on_commit(receipt))
                     }
                     Body::Atomic { ref shards, .. } => {
-                        let receipt = super::lost_keys::unless_lost(ctx, &mut self.builder, shards, receipt);
+                        let receipt = super::lost_keys::unless_lost(
+                            ctx,
+                            &mut self.builder,
+                            shards,
+                            &append.placing,
+                            receipt,
+                        );
                         self.coordinator.answer_retry(ctx, &mut self.builder, &pending, receipt)
                     }
                 }

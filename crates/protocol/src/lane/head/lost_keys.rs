@@ -6,7 +6,7 @@
 //!
 //! The lane may also have lost entries whose keys live on in other lanes. Those learn of the overrule from the map.
 
-use sennit_wire::{Receipt, Shard};
+use sennit_wire::{Lane, Placing, Receipt, Shard};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::RecordBuilder;
@@ -41,11 +41,19 @@ pub(super) fn unless_lost(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     shards: &[Shard],
+    placing: &Placing,
     receipt: Receipt,
 ) -> Receipt {
     let Receipt::Stamped(stamp) = receipt else { return receipt };
     log_overrules(ctx, builder);
-    let mut overrules =
-        shards.iter().filter_map(|it| builder.state.keys.overrules.get(&ctx.setup.layout.lane_of(*it)));
-    if overrules.any(|it| stamp <= it.through) { Receipt::TooOld } else { receipt }
+    // Keys of a raised topic had other shards once, and the lane does not know which count placed the entry.
+    let may_have_held = |lane: Lane| {
+        placing.keys.is_some() || shards.iter().any(|shard| ctx.setup.layout.lane_of(*shard) == lane)
+    };
+    let mut overrules = builder.state.keys.overrules.iter();
+    if overrules.any(|(lane, it)| stamp <= it.through && may_have_held(*lane)) {
+        Receipt::TooOld
+    } else {
+        receipt
+    }
 }
