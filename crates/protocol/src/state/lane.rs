@@ -331,6 +331,11 @@ impl LaneState {
             let first = KeyClaim::before_any_raise(principal, append).expect("it has a key");
             by_key = self.keys.lookup(&first, key.since);
         }
+        if matches!(by_key, KeyStatus::Unused | KeyStatus::Expired)
+            && let Some(stamp) = self.keys.used_by_other_call(principal, &append.body)
+        {
+            by_key = KeyStatus::Reused(stamp);
+        }
         match by_key {
             // The key answers for as long as it is remembered, even if the writer has been forgotten.
             KeyStatus::Appended(stamp) => DedupStatus::Duplicate(Receipt::Stamped(stamp)),

@@ -96,3 +96,23 @@ fn a_key_that_is_reused_for_a_batch_on_other_lanes_appends_nothing() {
         assert_eq!(read_all(client).await, [("pay".into(), stamps[0])]);
     });
 }
+
+/// BUG-3152.
+#[test]
+fn a_batch_and_a_single_append_cannot_share_a_key() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(Origin(0));
+    let client = process.client();
+    world.block_on(&process, async move {
+        let (session, keys) = (client.session(), [(); 3].map(|()| client.new_key()));
+        let single = async |key| session.append_keyed(key, [0, 1], "pay").await;
+        let batch = async |key| session.append_batch(Some(key), [0], &["pay"]).await;
+        let stamp = single(&keys[0]).await.unwrap();
+        assert_eq!(batch(&keys[0]).await.unwrap_err().cause, sennit::Refusal::KeyReused(stamp).into());
+        batch(&keys[1]).await.unwrap();
+        assert!(matches!(single(&keys[1]).await, Err(sennit::KeyedError::Reused(_))));
+        let (one, other) = futures::future::join(single(&keys[2]), batch(&keys[2])).await;
+        assert_ne!(one.is_ok(), other.is_ok());
+        assert_eq!(session.end_offset([0]).await, Ok(3));
+    });
+}

@@ -19,7 +19,7 @@ use std::fmt;
 use bytes::Bytes;
 use ring::digest::{Context, SHA256};
 use sennit_wire::{
-    Append, Body, Decoder, Encoder, Generation, Lane, Malformed, Principal, Shards, Stamp, Tag, Wire,
+    Append, Body, Decoder, Encoder, Generation, Key, Lane, Malformed, Principal, Shards, Stamp, Tag, Wire,
     checksum,
 };
 
@@ -33,6 +33,11 @@ const WORD_BYTES: usize = 8;
 
 const KEYS_PER_WORD: usize = 4;
 
+/// What a key is used for is part of its id: one entry, a whole batch, or a part of a batch.
+const ATOMIC: &str = "";
+const CLAIM: &str = "claim";
+const PART: &str = "batch";
+
 /// 128 bits of a SHA-256.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Digest(u128);
@@ -42,6 +47,11 @@ impl Digest {
         let mut context = Context::new(&SHA256);
         parts.into_iter().for_each(|part| context.update(part));
         Self(u128::from_le_bytes(*context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes")))
+    }
+
+    fn of_key(principal: Principal, key: Key, kind: &str) -> Self {
+        let words = [principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes);
+        Self::of([words.as_flattened(), kind.as_bytes()])
     }
 }
 
@@ -81,14 +91,11 @@ impl KeyClaim {
         let (key, tagging) = (append.body.key()?, append.body.tagging());
         // D5. A batch does not pass the coordinator, so its key must never be that of an atomic append under way.
         let (kind, shards, data) = match &append.body {
-            Body::Atomic { shards, data, .. } => ("", shards, data),
-            Body::Claim(_, digest) => ("claim", &Shards::new(), &digest.to_bytes()),
-            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
-                ("batch", &Shards::new(), batch)
-            }
+            Body::Atomic { shards, data, .. } => (ATOMIC, shards, data),
+            Body::Claim(_, digest) => (CLAIM, &Shards::new(), &digest.to_bytes()),
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => (PART, &Shards::new(), batch),
         };
-        let words = [principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes);
-        let id = Digest::of([words.as_flattened(), kind.as_bytes()]);
+        let id = Digest::of_key(principal, key, kind);
         let placing = &append.placing;
         let shards = placing.all_as_at_first(shards);
         // The list's encoding begins with its length, so no shard can pass for data.
@@ -219,14 +226,27 @@ impl KeyTable {
     /// Every attempt under a key is stamped above its `since`. So if all that has expired is older,
     /// a key that is not here was never used.
     pub fn lookup(&self, claim: &KeyClaim, since: Stamp) -> KeyStatus {
-        let found = self.recent.get(claim.id).or_else(|| self.runs.iter().find_map(|run| run.get(claim.id)));
-        match found {
+        match self.row(claim.id) {
             Some(row) if row.fingerprint == claim.fingerprint => KeyStatus::Appended(row.stamp),
             Some(row) => KeyStatus::Reused(row.stamp),
             None if self.missing_runs().next().is_some() => KeyStatus::Unavailable,
             None if since < self.expired_through => KeyStatus::Expired,
             None => KeyStatus::Unused,
         }
+    }
+
+    /// When the key of a single append was used for a batch, or that of a batch for a single append. One lane decides both.
+    pub fn used_by_other_call(&self, principal: Principal, body: &Body) -> Option<Stamp> {
+        let kind = match body {
+            Body::Atomic { .. } => CLAIM,
+            Body::Claim(..) => ATOMIC,
+            Body::Batch(_) | Body::Run(..) | Body::Keyed(..) => return None,
+        };
+        Some(self.row(Digest::of_key(principal, body.key()?, kind))?.stamp)
+    }
+
+    fn row(&self, id: Digest) -> Option<KeyRow> {
+        self.recent.get(id).or_else(|| self.runs.iter().find_map(|run| run.get(id)))
     }
 
     pub fn has_room_for(&self, claim: &KeyClaim, capacity: u64) -> bool {
