@@ -5,6 +5,7 @@
 //!
 //! A producer is forgotten only when the table is full, and only once it has been idle for [`PRODUCER_MEMORY`].
 
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use sennit_wire::{
@@ -39,7 +40,7 @@ type ProducerKey = ((Principal, ProducerId), Shard);
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Producers {
     rows: PagedMap<ProducerKey, Producer>,
-    /// The highest id of any row that has been forgotten.
+    /// Any token's producers up to this id may have been forgotten, in a restore or by an older release.
     forgotten: Option<ProducerId>,
     swept_ms: u64,
     /// The table's own time, as last logged. It counts only time that a head saw pass, so a wrong wall clock cannot
@@ -48,6 +49,9 @@ pub(crate) struct Producers {
     /// The lowest id of a producer that was born since the region was last restored.
     #[wire(since = 7)]
     first_since_restore: Option<ProducerId>,
+    /// The highest id of each token's rows that have been swept. Tokens choose their own ids, so none may speak for another.
+    #[wire(since = 7)]
+    swept: BTreeMap<Principal, ProducerId>,
 }
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -110,7 +114,8 @@ impl Producers {
         let RecordSequence { producer, epoch, first } = run.sequence;
         // Kafka's producers know a topic by its name, and so go on with the numbers that they had in a deleted one.
         let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
-        let may_be_forgotten = is_recreated || Some(producer) <= self.forgotten;
+        let forgotten = self.forgotten.max(self.swept.get(&run.principal).copied());
+        let may_be_forgotten = is_recreated || Some(producer) <= forgotten;
         // Brokers give their producers ids by the time, but the SDK's callers may choose any.
         let predates_restore = batch.last_entries.is_some() && Some(producer) < self.first_since_restore;
         let expected = match self.rows.get(&run.key()) {
@@ -179,7 +184,10 @@ impl Producers {
         rows.retain(|(.., used_ms)| now_ms.saturating_sub(*used_ms) >= PRODUCER_MEMORY.as_millis() as u64);
         rows.sort_unstable_by_key(|&(key, _, used_ms)| (used_ms, key));
         rows.truncate(self.rows.len().div_ceil(SWEPT_FRACTION));
-        self.forgotten = self.forgotten.max(rows.iter().map(|(((_, producer), _), ..)| *producer).max());
+        for &(((principal, producer), _), ..) in &rows {
+            let highest = self.swept.entry(principal).or_insert(producer);
+            *highest = producer.max(*highest);
+        }
         self.rows.edit_many(rows.into_iter().map(|(key, ..)| (key, ())).collect(), |_, ()| false);
         (self.swept_ms, self.clock_ms) = (now_ms, now_ms);
     }
@@ -397,6 +405,15 @@ mod tests {
         );
         assert_eq!(offer(1, 60), Err(Refusal::OutOfSequence { expected: 0 }));
         assert_eq!([offer(1, 0), offer(0, 60)], [Ok(()), Err(Refusal::StaleProducer)]);
+    }
+
+    /// BUG-3501.
+    #[test]
+    fn one_tokens_forgotten_producer_excuses_no_gap_of_anothers() {
+        let table = &mut Producers::default();
+        offer(table, ProducedRun { principal: Principal(8), ..run(u64::MAX, 0, 0) }, 0).unwrap();
+        table.sweep(MEMORY_MS);
+        assert_eq!(offer(table, run(1, 0, 10), MEMORY_MS), Err(Refusal::OutOfSequence { expected: 0 }));
     }
 
     /// BUG-2600.
