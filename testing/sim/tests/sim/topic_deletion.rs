@@ -225,6 +225,24 @@ fn entries_that_share_batches_with_a_deleted_topics_keep_their_order() {
     });
 }
 
+/// BUG-3500.
+#[test]
+fn a_stored_atomic_appends_retry_gets_its_stamp_after_one_of_its_topics_is_deleted() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async |client| {
+        let orders = client.create_topic("orders", 3).await.unwrap();
+        let ledger = client.create_topic("ledger", 3).await.unwrap();
+        let (session, [stored, new]) = (client.session(), [(); 2].map(|()| client.new_key()));
+        let pay = async |key| session.append_keyed(key, [orders.key("17"), ledger.key("17")], "paid").await;
+        let stamp = pay(&stored).await.unwrap();
+        client.delete_topic("orders").await.unwrap();
+        assert_eq!(pay(&stored).await, Ok(stamp));
+        assert!(pay(&new).await.unwrap_err().to_string().contains("the topic has been deleted"));
+        assert_eq!(read(&client, &ledger, Start::Beginning).await.unwrap(), "paid");
+    });
+}
+
 /// BUG-3200's first fix waited for every named writer.
 #[test]
 fn a_deletion_does_not_hold_a_clients_appends_behind_a_named_writers() {

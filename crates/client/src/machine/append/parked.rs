@@ -146,7 +146,9 @@ impl ParkedLines {
 impl Forwards {
     pub fn add(&mut self, order: Option<(WriterId, Shard)>, from: Pending, to: EntryOutcome) {
         match order {
-            Some((writer, shard)) => self.ordered.entry((self.round, writer, shard)).or_default().push_back((from, to)),
+            Some((writer, shard)) => {
+                self.ordered.entry((self.round, writer, shard)).or_default().push_back((from, to))
+            }
             None => self.unordered.push((from, to)),
         }
     }

@@ -332,14 +332,16 @@ impl ClientCore {
         }
         let mut shards = Destination::shards(to, |it| self.view.topics.place(it));
         let mut placing = self.placing_of(to);
-        let granted = shards.iter().try_for_each(|shard| self.check_entry(*shard, &[]));
-        // A keyed append may have been within its limits when it was first sent, which only its lane can say.
+        // When a keyed append was first sent, it may have had all of its topics and been within its limits. Only its lane can say.
+        let mut refusals = shards.iter().filter_map(|shard| self.check_entry(*shard, &[]).err());
+        let may_be_later = |refusal: &Refusal| key.is_some() && *refusal == Refusal::TopicDeleted;
+        let (deleted, mistake) = (refusals.clone().find(may_be_later), refusals.find(|it| !may_be_later(it)));
         let excess = self.view.layout.check_atomic(&shards, &placing, data).err();
         let first_shards = || Destination::shards(to, |it| self.view.topics.place_as_of(it, Epoch(0)));
         let widest = Layout { max_entry_bytes: LARGEST_ENTRY_BYTES, ..self.view.layout };
         let may_be_repeat =
             || key.is_some() && widest.check_atomic(&first_shards(), &Placing::default(), data).is_ok();
-        if let Some(refusal) = excess.filter(|_| !may_be_repeat()).or(granted.err()) {
+        if let Some(refusal) = excess.filter(|_| !may_be_repeat()).or(mistake) {
             return Ok(self.refuse(sender, refusal));
         }
         if excess.is_some() && conditions.is_none() {
@@ -347,7 +349,7 @@ impl ClientCore {
         }
         let stale =
             conditions.and_then(|it| it.unread_raise(&self.view.topics, &shards)).map(Refusal::StaleGuard);
-        let redo = match excess.or(stale) {
+        let redo = match deleted.or(excess).or(stale) {
             Some(refusal) if key.is_none() => return Ok(Pending::failed(refusal)),
             Some(refusal) => Redo::Never(refusal),
             None if number > 0 || !topics.is_empty() => {
