@@ -88,6 +88,13 @@ pub struct Append {
     pub is_synchronous: bool,
 }
 
+impl Append {
+    /// The stamp that its entries must follow. Its guards' bookmark may come from a client that has seen more, or be forged.
+    pub fn floor(&self) -> Stamp {
+        self.body.tagging().map_or(self.after, |tagging| tagging.since().max(self.after))
+    }
+}
+
 /// How keys chose an append's shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Placing {

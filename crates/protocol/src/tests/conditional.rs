@@ -141,16 +141,21 @@ fn a_keyed_repeat_gets_its_stamp_whatever_its_guards_but_not_with_other_tags() {
 fn bad_tags_are_refused_and_change_nothing() {
     let mut region = two_lanes();
     let many: Vec<_> = ('a'..).take(MAX_TAGS + 1).map(|name| (0, name)).collect();
-    let unseen =
-        Append { after: Stamp::ZERO, ..since(region.clock(0), conditional(2, 5, &[0], &[A0], &[A0])) };
     for (append, refusal) in [
         (conditional(2, 1, &[0], &many, &[]), Refusal::TooManyTags),
         (conditional(2, 2, &[0], &[A0], &many), Refusal::TooManyTags),
         (conditional(2, 3, &[0], &[A0], &[(2, 'a')]), Refusal::TagOnOtherShard(Shard(2))),
         (conditional(2, 4, &[0], &[A0, A1], &[]), Refusal::TagOnOtherShard(Shard(1))),
-        (unseen, Refusal::Malformed),
     ] {
         assert_eq!(region.append(&append), Receipt::Refused(refusal));
     }
     region.stamp(&transfer(6));
+}
+
+#[test]
+fn an_entry_follows_a_guard_that_its_client_had_not_seen() {
+    let mut region = two_lanes();
+    let ahead = region.stamp(&batch(0, 0)).plus(1 << 20);
+    let unseen = Append { after: Stamp::ZERO, ..since(ahead, conditional(2, 5, &[0], &[A0], &[A0])) };
+    assert!(region.stamp(&unseen) > ahead);
 }

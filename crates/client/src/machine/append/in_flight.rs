@@ -190,8 +190,7 @@ impl InFlight {
             && !self.is_paused(view)
             && let Some(mut batch) = self.waiting.pop_front_if(|next| next.is_anchored(view) == Some(true))
         {
-            // A bookmark may come from another client, which has seen more than this one.
-            let mut after = batch.body.tagging().map_or(view.after, |it| it.since().max(view.after));
+            let mut after = view.after;
             if let Body::Atomic { key: Some(key), .. } | Body::Keyed(key, _) | Body::Claim(key, _) =
                 &mut batch.body
             {

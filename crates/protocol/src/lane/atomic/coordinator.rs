@@ -347,7 +347,7 @@ impl Coordinator {
         let reservations: SmallVec<_> = undecided.proposed().collect();
         let stamp = builder.stamp(
             ctx.now,
-            reservations.iter().map(|(_, reservation)| *reservation).fold(pending.append.after, Stamp::max),
+            reservations.iter().map(|(_, reservation)| *reservation).fold(pending.append.floor(), Stamp::max),
             1,
         );
         builder.pin_deps();

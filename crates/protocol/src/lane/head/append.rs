@@ -82,13 +82,13 @@ impl Head {
         }
     }
 
-    /// Ends an append that has waited too long. It is refused if its `after` is a stamp that no lane issued, or if no
+    /// Ends an append that has waited too long. It is refused if its floor is a stamp that no lane issued, or if no
     /// region has one of its shards. Otherwise its client is told to retry.
     fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
         let append = &pending.append;
-        let forged = is_stamp_unknown || append.after.lane() > ctx.setup.layout.epoch_lane();
+        let forged = is_stamp_unknown || append.floor().lane() > ctx.setup.layout.epoch_lane();
         if forged
-            && !self.builder.clock.can_follow(ctx.now, append.after)
+            && self.unknown_stamp(ctx.now, append) == Some(append.floor())
             && matches!(pending.lookup(&self.builder), DedupStatus::New | DedupStatus::KeyReused(_))
         {
             pending.refuse(ctx, &mut self.builder, Refusal::UnknownContext);
@@ -100,12 +100,17 @@ impl Head {
         }
     }
 
+    /// The first stamp that the append must follow, and that the lane's clock cannot yet.
+    fn unknown_stamp(&self, now: Time, append: &Append) -> Option<Stamp> {
+        [append.after, append.floor()].into_iter().find(|stamp| !self.builder.clock.can_follow(now, *stamp))
+    }
+
     /// A shard that no region has, if nothing else stands in the way of the append.
     fn missing_shard(&self, ctx: &NodeContext, pending: &PendingAppend) -> Option<Shard> {
         let is_due = self.denied_since(ctx, pending.arrived).next().is_some()
             && self.has_room(ctx)
             && matches!(pending.lookup(&self.builder), DedupStatus::New)
-            && self.builder.clock.can_follow(ctx.now, pending.append.after);
+            && self.unknown_stamp(ctx.now, &pending.append).is_none();
         let shard = is_due.then(|| self.validate(ctx, pending))?.ok()?.unknown_shard?;
         self.denied_since(ctx, pending.arrived).find(|denied| *denied == shard)
     }
@@ -171,8 +176,8 @@ impl Head {
                 return Ok(());
             }
         };
-        if !self.builder.clock.can_follow(ctx.now, append.after) {
-            self.query_clock(ctx, append.after);
+        if let Some(stamp) = self.unknown_stamp(ctx.now, append) {
+            self.query_clock(ctx, stamp);
             return Err((BlockedOn::Clock, pending));
         }
         match (reused.map_or_else(|| self.validate(ctx, &pending), Err), &append.body) {
@@ -270,7 +275,6 @@ impl Head {
                 layout.check_atomic(shards, &append.placing, data)?;
                 tagging.map_or(Ok(()), |tagging| tagging.check(shards))?;
                 require(layout.coordinator(append.id.writer, *key, tagging, shards) == self.lane)?;
-                require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;
                 // An append that is bound to conflict should trouble no other lane.
                 tagging.map_or(Ok(()), |tagging| self.builder.check_guards(ctx.now, tagging))?;
                 unknown_shard = shards.iter().copied().find(|shard| known.lacks(*shard));
@@ -380,7 +384,7 @@ impl BlockedOn {
 #[derive(Debug)]
 pub(super) struct QueuedAppend {
     pub pending: PendingAppend,
-    /// The lane that its `after` names has denied that stamp.
+    /// The lane that its floor names has denied that stamp.
     pub is_stamp_unknown: bool,
 }
 
@@ -407,7 +411,7 @@ impl WaitQueue {
 
     pub fn handle_stamp_unknown(&mut self, stamp: Stamp) {
         for QueuedAppend { pending, is_stamp_unknown } in &mut self.queues[BlockedOn::Clock as usize] {
-            *is_stamp_unknown |= pending.append.after == stamp;
+            *is_stamp_unknown |= pending.append.floor() == stamp;
         }
     }
 

@@ -127,7 +127,10 @@ impl PendingAppend {
     /// Another append under the same key still can.
     pub fn refuse(&self, ctx: &mut NodeContext, builder: &mut RecordBuilder, refusal: Refusal) {
         ctx.totals.refusals += 1;
-        let after = if refusal == Refusal::UnknownContext { Stamp::ZERO } else { self.append.after };
+        // D3. Only a key's date can make the SDK's `after` a forged one, and no refusal under a key is definite.
+        let is_forged =
+            refusal == Refusal::UnknownContext && !builder.clock.can_follow(ctx.now, self.append.after);
+        let after = if is_forged { Stamp::ZERO } else { self.append.after };
         let stamp = builder.stamp(ctx.now, after, 1);
         let receipt = self.record_outcome(ctx, builder, stamp, Some(refusal));
         builder.on_commit(self.reply_to().on_commit(receipt));
