@@ -39,19 +39,31 @@ def under_epoch(epoch, old):
 
 
 def test_the_end_of_an_unanswered_batch_is_known_under_a_later_epoch(cluster, topic):
-    """BUG-3057. Only a client that was told so, and takes yet another epoch, gets past that."""
+    """BUG-3057. A client that is told so, and takes yet another epoch as Java's does, is stopped."""
     one, two, _ = map(Connection, cluster.brokers().values())
     producer = one.new_producer()
     assert one.produce(topic, batch([b"timed out", b"b", b"c"], producer, 0)) == (0, 0)
     rest, refused = batch([b"b", b"c", b"d"], producer, 0), (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
-    assert [two.produce(topic, under_epoch(epoch, rest)) for epoch in [1, 1, 2]] == [refused, refused, (0, 3)]
+    stopped = KafkaError.PRODUCER_FENCED, -1
+    assert [two.produce(topic, under_epoch(epoch, rest)) for epoch in [1, 1, 2, 3]] == [refused, refused, stopped, stopped]
+
+
+def test_a_large_batch_is_known_from_its_middle_under_a_later_epoch(cluster, topic):
+    """BUG-3057. Each record is a run of its own."""
+    one, two, _ = map(Connection, cluster.brokers().values())
+    producer, values = one.new_producer(), [bytes([number]) * 600_000 for number in range(5)]
+    first, rest, new = (batch(it, producer, 0, GZIP, gzip.compress) for it in [values[:3], values[1:3], values[3:]])
+    assert one.produce(topic, first) == (0, 0)
+    assert two.produce(topic, under_epoch(1, rest)) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
+    assert two.produce(topic, under_epoch(1, new)) == (0, 3)
 
 
 def test_a_later_epoch_may_repeat_a_record_that_was_acknowledged(cluster, topic):
-    """BUG-3201."""
+    """BUG-3201. The answer may have come too late for librdkafka, which stops at the first error (BUG-3057)."""
     broker = Connection(cluster.brokers()["east-1"])
     record = batch([b"open"], broker.new_producer(), 0)
-    assert [broker.produce(topic, it) for it in [record, under_epoch(1, record)]] == [(0, 0), (0, 1)]
+    outcomes = [broker.produce(topic, under_epoch(epoch, record)) for epoch in range(3)]
+    assert outcomes == [(0, 0), (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1), (0, 1)]
 
 
 def test_a_gap_is_reported_once_the_refused_batch_before_it_is_given_up(cluster, topic):

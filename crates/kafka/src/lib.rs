@@ -51,6 +51,7 @@ mod presence;
 mod produce;
 mod producer_ids;
 mod read_ahead;
+mod renumbering;
 mod sasl;
 mod source;
 mod unacknowledged;

@@ -193,13 +193,33 @@ impl Submitter<'_> {
 
         let (is_oldest, answered_before) =
             noted.map_or((false, None), |it| (it.is_oldest, it.answered_before));
-        let mut pending = Vec::new();
-        for run in numbered(runs, batch.sequence.zip(identity)) {
+        let (runs, mut pending) = (numbered(runs, batch.sequence.zip(identity)), Vec::new());
+        let begins_epoch = batch.sequence.is_some_and(|it| it.epoch > 0 && it.first == 0);
+        if let Some(noted) = noted.filter(|_| begins_epoch) {
+            self.check_renumbering(&runs[1..], noted).await?;
+        }
+        for run in runs {
             let run =
                 run.after_unacknowledged(!is_oldest || !pending.is_empty()).answered_before(answered_before);
             pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
+    }
+
+    /// The record by which the lane knows a renumbered batch may be in any of its runs. So the lane is shown the later ones,
+    /// which it may not append, before it gets the first.
+    async fn check_renumbering(&self, later_runs: &[Run], noted: Noted) -> Result<(), Failure> {
+        let is_new = Refusal::OutOfSequence { expected: 0 };
+        let mut probes = Vec::new();
+        for run in later_runs {
+            let probe = run.clone().answered_before(noted.answered_before).refused_unless_repeat(is_new);
+            probes.push(self.session.submit_run(probe).await);
+        }
+        let mut errors = join_all(probes).await.into_iter().filter_map(Result::err);
+        match errors.find(|error| error.refusal() != Some(is_new)) {
+            Some(error) => Err(refusal_of(error, &self.caller.unacknowledged, Some(noted))),
+            None => Ok(()),
+        }
     }
 
     /// No batch is refused for good on account of the others in its request.
@@ -284,6 +304,9 @@ async fn finish_topic(
         let response = PartitionProduceResponse::default().with_index(index);
         let position = responses.len();
         let outcome = async { receipts(runs?, unacknowledged, noted).await }.await;
+        if let (Some(batch), Err(failure)) = (noted, &outcome) {
+            unacknowledged.record_failure(batch, failure);
+        }
         responses.push(match outcome {
             Ok(receipts) => {
                 if let Some(batch) = noted {
@@ -307,17 +330,16 @@ async fn finish_topic(
     TopicProduceResponse::default().with_name(name).with_partition_responses(responses)
 }
 
-/// A gap that an earlier batch may yet fill is not the producer's mistake. If librdkafka were told of it, it would number
-/// all of its batches afresh, and those that are stored would not be known as repeats.
-fn excuse_gap(error: AppendError, noted: Option<Noted>) -> Failure {
-    let is_gap = matches!(error.refusal(), Some(Refusal::OutOfSequence { .. }));
-    if is_gap && noted.is_some_and(|it| !it.is_oldest) {
-        return Failure::new(
-            ResponseError::NotEnoughReplicas,
-            "the batch before this one has not been stored",
-        );
+fn refusal_of(error: AppendError, unacknowledged: &Unacknowledged, noted: Option<Noted>) -> Failure {
+    match (error.refusal(), noted) {
+        (Some(Refusal::Renumbered), Some(batch)) => unacknowledged.refuse_renumbered(batch),
+        // A gap that an earlier batch may yet fill is not the producer's mistake. If librdkafka were told of it, it would
+        // number all of its batches afresh, and those that are stored would not be known as repeats.
+        (Some(Refusal::OutOfSequence { .. }), Some(Noted { is_oldest: false, .. })) => {
+            Failure::new(ResponseError::NotEnoughReplicas, "the batch before this one has not been stored")
+        }
+        _ => error.into(),
     }
-    error.into()
 }
 
 fn offset_or_none(base: u64, offset: Option<u64>) -> i64 {
@@ -331,13 +353,9 @@ async fn receipts(
     noted: Option<Noted>,
 ) -> Result<Vec<RunReceipt>, Failure> {
     let outcomes = join_all(runs).await;
-    if let Some(batch) = noted.filter(|_| outcomes[0] == Err(Refusal::Renumbered.into())) {
-        // librdkafka stops at this. Java's client takes yet another epoch and is let through, so it can repeat (BUG-3057).
-        unacknowledged.record_answer(batch);
-    }
     let is_refused_whole = outcomes.iter().all(|outcome| outcome.is_err_and(|error| error.is_definite()));
     Result::from_iter(outcomes).map_err(|error| match is_refused_whole {
-        true => excuse_gap(error, noted),
+        true => refusal_of(error, unacknowledged, noted),
         false => {
             Failure::new(ResponseError::RequestTimedOut, format!("part of the batch may be stored: {error}"))
         }

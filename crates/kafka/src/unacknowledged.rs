@@ -8,15 +8,16 @@
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::time::Instant;
 
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use parking_lot::Mutex;
 use sennit::RecordSequence;
 
 use crate::batch::Batch;
-
-/// A connection forgets what it has answered once it has served so many producers, counting each for every partition.
-const MAX_ANSWERED: usize = 4096;
+use crate::failure::Failure;
+use crate::renumbering::Answers;
 
 #[derive(Default)]
 pub struct Unacknowledged(Mutex<Attempts>);
@@ -26,9 +27,7 @@ struct Attempts {
     /// The serial number of each batch's last attempt, by a hash of its partition and the sequence that follows it.
     last: HashMap<u64, u64>,
     count: u64,
-    /// The sequence after the last batch that had a final answer, by a hash of its partition and producer. A client that
-    /// misses an answer closes its connection, so one that is still here has had these (BUG-3201).
-    answered: HashMap<u64, RecordSequence>,
+    answers: Answers,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +35,8 @@ pub struct Noted {
     end: u64,
     producer: u64,
     next: RecordSequence,
-    /// How far the connection had answered its producer, under an earlier epoch.
+    came_at: Instant,
+    /// How far its producer has had its answers, under an earlier epoch.
     pub answered_before: Option<RecordSequence>,
     /// Its producer is known to await no earlier batch of the partition.
     pub is_oldest: bool,
@@ -53,29 +53,32 @@ impl Unacknowledged {
             });
         attempts.count += 1;
         let previous = attempts.last.insert(end, attempts.count);
-        let producer = attempts.answered.hasher().hash_one((topic, data.index, sequence.producer));
-        let answered_before =
-            attempts.answered.get(&producer).copied().filter(|it| it.epoch < sequence.epoch);
+        let producer = attempts.last.hasher().hash_one((topic, data.index, sequence.producer));
+        let answered_before = attempts.answers.received_before(producer, sequence);
         Some(Noted {
             end,
             producer,
             next: sequence.after(count),
+            came_at: Instant::now(),
             answered_before,
             is_oldest: previous > attempts.last.get(&start).copied(),
         })
     }
 
     pub fn acknowledge(&self, batch: Noted) {
-        self.0.lock().last.remove(&batch.end);
-        self.record_answer(batch);
+        let attempts = &mut *self.0.lock();
+        attempts.last.remove(&batch.end);
+        attempts.answers.record_acknowledged(batch.producer, batch.next, batch.came_at);
     }
 
-    pub fn record_answer(&self, batch: Noted) {
-        let answered = &mut self.0.lock().answered;
-        if answered.len() >= MAX_ANSWERED {
-            answered.clear();
+    pub fn record_failure(&self, batch: Noted, failure: &Failure) {
+        if !failure.kind.is_retriable() && failure.kind != ResponseError::OutOfOrderSequenceNumber {
+            self.0.lock().answers.record_refused(batch.next.producer);
         }
-        answered.insert(batch.producer, batch.next);
+    }
+
+    pub fn refuse_renumbered(&self, batch: Noted) -> Failure {
+        self.0.lock().answers.refuse_renumbered(batch.producer, batch.next.epoch)
     }
 
     pub fn count(&self) -> usize {

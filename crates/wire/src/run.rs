@@ -29,7 +29,7 @@ pub struct ProducerBatch {
     /// Of its entries, without anything that a retry may change.
     pub digest: u64,
     /// The [checksums](crate::checksum64) of the entries that end its first run and its last, timestamps included. If its
-    /// producer renumbers all or the end of it under a later epoch, the first run then has one of those. Only a gateway's
+    /// producer renumbers all or the end of it under a later epoch, the first batch then has one of those. Only a gateway's
     /// batches have them, since equal entries are common where there are no timestamps.
     pub last_entries: Option<(u64, u64)>,
 }

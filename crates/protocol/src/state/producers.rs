@@ -129,18 +129,17 @@ impl Producers {
         if first == expected { Ok(()) } else { Err(Refusal::OutOfSequence { expected }) }
     }
 
-    /// Refuses the first run of a later epoch if it may have been appended before, and its answer lost (BUG-3057).
+    /// Refuses a run of a later epoch's first batch if it may have been appended before, and its answer lost (BUG-3057).
     pub fn check_renumbering(
         &self,
         run: &ProducedRun,
+        batch: &ProducerBatch,
         answered_before: Option<RecordSequence>,
         entries: &[u8],
     ) -> Result<(), Refusal> {
-        let row = if run.sequence.first == 0 { self.rows.get(&run.key()) } else { None };
+        let row = if batch.first == 0 { self.rows.get(&run.key()) } else { None };
         let Some(row) = row.filter(|row| row.epoch < run.sequence.epoch) else { return Ok(()) };
-        if answered_before
-            .is_some_and(|it| it.epoch > row.epoch || (it.epoch, it.first) == (row.epoch, row.next))
-        {
+        if answered_before.is_some_and(|it| (it.epoch, it.first) == (row.epoch, row.next)) {
             return Ok(());
         }
         let ends =
@@ -382,13 +381,11 @@ mod tests {
             let mut encoded = Vec::new();
             entries.iter().for_each(|it| sennit_wire::put_batch_entry(&mut encoded, Shard(0), &[*it]));
             let answered_before = answered_before.map(|(epoch, first)| run(1, epoch, first).sequence);
-            table.check_renumbering(&run(1, 2, 0), answered_before, &encoded)
+            table.check_renumbering(&run(1, 2, 0), &kafka_batch(0, 10, 9), answered_before, &encoded)
         };
         assert_eq!([check(&[7, 1, 8], None), check(&[2], Some((0, 10)))], [Err(Refusal::Renumbered); 2]);
-        assert_eq!(
-            [check(&[7, 8], None), check(&[2], Some((0, 20))), check(&[2], Some((1, 1)))],
-            [Ok(()); 3]
-        );
+        assert_eq!(check(&[2], Some((1, 1))), Err(Refusal::Renumbered));
+        assert_eq!([check(&[7, 8], None), check(&[2], Some((0, 20)))], [Ok(()); 2]);
     }
 
     #[test]

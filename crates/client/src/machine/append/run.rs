@@ -92,7 +92,7 @@ impl Run {
         checksum64(&self.encoded[self.last_entry_at..])
     }
 
-    /// Says that its producer has had the answers to all of its batches before this place. Otherwise the first run of a
+    /// Says that its producer has had the answers to all of its batches before this place. Otherwise the first batch of a
     /// later epoch is [refused](Refusal::Renumbered) if it has an entry that ended one of those.
     pub fn answered_before(mut self, sequence: Option<RecordSequence>) -> Self {
         self.header.answered_before = sequence;

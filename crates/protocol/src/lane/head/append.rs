@@ -218,7 +218,7 @@ impl Head {
         pending: &PendingAppend,
     ) -> Result<(), Refusal> {
         match self.check_producer(ctx, pending) {
-            repeat @ Err(Refusal::Repeated(_)) => repeat,
+            repeat @ Err(Refusal::Repeated(_) | Refusal::Renumbered) => repeat,
             checked => {
                 pending.check_turn(&self.builder).and(pending.check_placing(&self.builder)).and(checked)
             }
@@ -234,7 +234,7 @@ impl Head {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
         if let Body::Run(header, entries) = &pending.append.body {
-            self.builder.state.producers.check_renumbering(&run, header.answered_before, entries)?;
+            self.builder.state.producers.check_renumbering(&run, &batch, header.answered_before, entries)?;
         }
         let may_be_first = pending.append.body.run().is_some_and(|it| !it.follows_unacknowledged);
         self.builder.state.producers.check(&run, &batch, may_be_first, capacity)
