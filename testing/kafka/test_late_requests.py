@@ -5,6 +5,7 @@ import socket
 import struct
 import time
 from contextlib import suppress
+from http.client import HTTPConnection
 
 from wire import LATEST, METADATA, PRODUCE, Connection, batch, one_topic, text
 
@@ -66,6 +67,32 @@ def test_a_request_that_waited_behind_a_slow_one_is_not_carried_out(own_cluster)
         caller.receive()
     cluster.wait_until_healthy()
     assert len(cluster.read(topic, "--from", "oldest")) == 1
+
+
+def test_a_node_that_was_cut_off_appends_nothing_for_an_http_caller_that_has_gone(own_cluster):
+    """BUG-3053."""
+    cluster = own_cluster("--regions", "east", "--nodes", "4", "--lanes", "4")
+    topic = cluster.create_topic(4)
+    [node] = [it for it in cluster.description["regions"][0]["nodes"] if it["name"] == "east-4"]
+    callers = {f"/v1/append?shards={topic}/{number}": HTTPConnection(node["http"]) for number in range(4)}
+    for path, caller in callers.items():
+        caller.request("POST", path, "first")
+        assert b"stamp" in caller.getresponse().read()
+    cluster.run("fault", "isolate", "east-4")
+    for path, caller in callers.items():
+        caller.request("POST", path, "abandoned")
+    time.sleep(2)
+    for number, caller in enumerate(callers.values()):
+        caller.close()
+        cluster.run("append", "--shard", f"{topic}/{number}", "later")
+    cluster.run("fault", "heal")
+    cluster.wait_until_healthy()
+    for number, (path, caller) in enumerate(callers.items()):
+        # This queues behind whatever the node still holds for the lane.
+        caller.request("POST", path, "last")
+        caller.getresponse().read()
+        values = [entry["data"] for entry in map(json.loads, cluster.run("read", "--shard", f"{topic}/{number}", "--json").splitlines())]
+        assert "abandoned" not in values[values.index("later") :]
 
 
 def test_a_compacted_topic_keeps_its_records_whatever_races_with_that_change(cluster):

@@ -67,6 +67,13 @@ impl Session {
         &self.seen
     }
 
+    /// For a gateway: has the session's appends withdrawn if this caller leaves.
+    #[doc(hidden)]
+    pub fn on_behalf_of(self, caller: impl machine::Caller + 'static) -> Self {
+        self.seen.act_for(caller);
+        self
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }

@@ -10,9 +10,11 @@
 //! | Connections, with a bound on those that have yet to authenticate | [`accept`] |
 //! | Bounds on what callers hold, shared fairly among tokens | [`Pool`] |
 //! | To know which requests may have been given up | [`Stalls`] |
+//! | To withdraw the appends of a caller that has gone | [`Departure`] |
 //! | An SDK client for each token | [`Clients`] |
 
 mod clients;
+mod departure;
 mod descriptors;
 mod handshakes;
 mod host;
@@ -20,9 +22,11 @@ mod pool;
 mod stalls;
 
 pub use clients::Clients;
+pub use departure::Departure;
 pub use descriptors::{file_limit, has_files_to_spare};
 pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host, KAFKA_GROUPS_TOPIC};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
+pub use sennit::machine::CALLERS_PATIENCE;
 pub use sennit_transport::Socket;
-pub use stalls::{BACKLOG_TIME, CALLERS_PATIENCE, Stalls};
+pub use stalls::{BACKLOG_TIME, Stalls};

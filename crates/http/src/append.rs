@@ -63,6 +63,7 @@ pub async fn append(
         let session = caller.session(context.as_deref()).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let (data, _permit) = read_body(&caller, body, key.is_some()).await?;
+        let (session, _departure) = caller.attend(session);
         let data = WithMetadata(&data, &metadata);
         let stamp = match (key, &shards[..]) {
             (Some(key), _) => session.append_keyed_if(&key, shards, data, &conditions).await?,

@@ -64,6 +64,7 @@ pub async fn append(
         let _permit = reserve(&caller, 2 * bytes + overhead).await?;
         let entries =
             parse(&read_up_to(&caller, body, MAX_BODY_BYTES as usize).await?.ok_or_else(too_large)?)?;
+        let (session, _departure) = caller.attend(session);
         let appended = session.append_batch(key.as_ref(), shards, &entries).await;
         let stamps = appended.map_err(|error| Problem::of_batch(error, key.is_some()))?;
         let stamps = stamps.into_iter().map(StampText).collect();

@@ -14,7 +14,7 @@ use futures::future::{AbortHandle, try_join_all};
 use parking_lot::Mutex;
 use sennit::machine::Pace;
 use sennit::{Bookmark, Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
-use sennit_gateway::{Authorization, Credentials, Holder, Permit};
+use sennit_gateway::{Authorization, Credentials, Departure, Holder, Permit};
 use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
 use tokio::time::timeout;
 
@@ -87,6 +87,12 @@ impl HttpCaller {
             pace: pace.clone(),
             received_at: Instant::now(),
         })
+    }
+
+    /// Has the session's appends withdrawn once the departure is dropped, as it is with its handler if the caller hangs up.
+    pub fn attend(&self, session: Session) -> (Session, Departure) {
+        let departure = Departure::default();
+        (session.on_behalf_of(departure.caller(&self.state.stalls, self.received_at)), departure)
     }
 
     /// Fails if the request may have waited through a stall of this node, and so may have been given up.

@@ -53,7 +53,7 @@ pub struct Thread {
     pub broker: Arc<Broker>,
     pub clients: Arc<Clients>,
     pub readers: Rc<Readers>,
-    pub stalls: Arc<Stalls>,
+    pub stalls: Stalls,
     pub balancer: Balancer,
     /// Those of all the broker's threads.
     pub inboxes: Vec<mpsc::UnboundedSender<Connection>>,

@@ -112,7 +112,7 @@ impl BrokerThread {
         let thread = Rc::new(Thread {
             clients: Arc::new(Clients::new(broker.host.clone(), broker::adjust)),
             readers: Rc::default(),
-            stalls: Arc::default(),
+            stalls: Default::default(),
             balancer: Balancer::new(number, loads),
             inboxes,
             broker,

@@ -4,18 +4,19 @@
 //! a later topic, trims later records, or appends a stale value last. Kafka's requests carry no date. So a handler binds
 //! its request to a target, [checks](Presence::check) that the caller is still waiting, and then acts only on that target.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
-use sennit_gateway::{BACKLOG_TIME, CALLERS_PATIENCE, Stalls};
+use sennit::{Client, Session};
+use sennit_gateway::{BACKLOG_TIME, CALLERS_PATIENCE, Departure, Stalls};
 
 use crate::failure::Failure;
 
 /// What one connection knows of its caller. Its requests begin one at a time.
 pub struct Presence {
-    stalls: Arc<Stalls>,
+    stalls: Stalls,
+    departure: Departure,
     state: Mutex<PresenceState>,
 }
 
@@ -37,10 +38,10 @@ enum Standing {
 }
 
 impl Presence {
-    pub fn new(stalls: Arc<Stalls>) -> Self {
+    pub fn new(stalls: Stalls) -> Self {
         let now = Instant::now();
         let state = PresenceState { standing: Standing::Waiting, received_at: now, step_began_at: now };
-        Self { stalls, state: Mutex::new(state) }
+        Self { stalls, departure: Departure::default(), state: Mutex::new(state) }
     }
 
     pub fn begin_request(&self, received_at: Instant, after_silence: Duration) {
@@ -58,7 +59,13 @@ impl Presence {
         self.end_step(&mut self.state.lock(), Instant::now());
     }
 
+    /// A session for the request that is beginning. Its appends are withdrawn if the caller leaves.
+    pub fn session(&self, client: &Client) -> Session {
+        client.session().on_behalf_of(self.departure.caller(&self.stalls, self.state.lock().received_at))
+    }
+
     pub fn record_hang_up(&self) {
+        self.departure.record();
         let state = &mut *self.state.lock();
         state.standing = state.standing.max(Standing::HungUp);
     }

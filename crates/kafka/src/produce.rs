@@ -72,7 +72,7 @@ pub async fn begin(
     let record_bytes: usize = records.map(|records| records.len()).sum();
     let mut submitter = Submitter {
         caller,
-        session: client.session(),
+        session: if acks == 0 { client.session() } else { caller.presence.session(&client) },
         client,
         is_synchronous,
         spare_bytes: MAX_DECOMPRESSED_BYTES + MAX_EXPANSION * record_bytes,

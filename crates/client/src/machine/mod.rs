@@ -56,6 +56,7 @@ use self::append::Appends;
 pub use self::append::{
     AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, TokenTag,
 };
+pub use self::append::{Attendance, CALLERS_PATIENCE, Caller};
 pub(crate) use self::append::{Chooser, PlacedBy};
 pub use self::append::{Destination, Destinations, Pace, PendingRun, Run, RunReceipt};
 use self::barrier::Barriers;
@@ -286,6 +287,8 @@ impl ClientCore {
         }
         self.view.see(clock);
         self.view.count_pong(from, clock);
+        self.view.contact.check(now, self.view.nodes.len());
+        self.view.contact.record_pong(now, from);
         self.update_outage(now);
         if !self.view.has_pong {
             self.view.first_pongs.entry(from).or_insert(now);

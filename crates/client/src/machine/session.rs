@@ -1,12 +1,12 @@
 //! What a session has seen. Its acknowledgements and its readers add to it, without the client.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sennit_wire::{Anchor, ClusterId, Context, PerOrigin, SignedCommit, SignedPositions, Stamp};
 
-use super::Pace;
+use super::{Caller, Pace};
 
 /// A growing [`Context`]. Clones share it.
 #[derive(Clone, Debug)]
@@ -20,6 +20,7 @@ struct Shared {
     own_pace: Pace,
     /// Stands in for that, if the caller has a session for each request.
     callers_pace: Option<Arc<Pace>>,
+    caller: OnceLock<Box<dyn Caller>>,
 }
 
 #[derive(Debug)]
@@ -45,12 +46,28 @@ impl SessionState {
     pub(crate) fn with_pace(cluster: ClusterId, callers_pace: Option<Arc<Pace>>) -> Self {
         let seen = Seen { context: Context { cluster, ..Context::default() }, hearsay: None };
         let (has_hearsay, own_pace) = (AtomicBool::new(false), Pace::default());
-        Self(Arc::new(Shared { seen: Mutex::new(seen), has_hearsay, own_pace, callers_pace }))
+        Self(Arc::new(Shared {
+            seen: Mutex::new(seen),
+            has_hearsay,
+            own_pace,
+            callers_pace,
+            caller: OnceLock::new(),
+        }))
     }
 
     #[inline]
     pub(super) fn pace(&self) -> &Pace {
         self.0.callers_pace.as_deref().unwrap_or(&self.0.own_pace)
+    }
+
+    /// Has its appends withdrawn if this caller leaves.
+    pub fn act_for(&self, caller: impl Caller + 'static) {
+        self.0.caller.set(Box::new(caller)).expect("a session has one caller");
+    }
+
+    #[inline]
+    pub(super) fn caller(&self) -> Option<&dyn Caller> {
+        self.0.caller.get().map(Box::as_ref)
     }
 
     pub fn context(&self) -> Context {

@@ -11,6 +11,7 @@ use sennit_wire::{
 };
 
 use super::Tuning;
+use super::append::Contact;
 use super::cadence::Cadence;
 use super::history::HistoryCheck;
 use super::known_topics::KnownTopics;
@@ -70,6 +71,7 @@ pub struct View {
     /// For the nodes that have said that they are batching.
     pub cadences: BTreeMap<NodeId, Cadence>,
     pub new_nodes: VecDeque<NodeInfo>,
+    pub contact: Contact,
     /// The highest committed local stamp that a node has shown us. Nothing else ever raises it.
     pub after: Stamp,
     /// Remote epochs that were admitted at or before `after`.
@@ -119,6 +121,7 @@ impl View {
             offers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             cadences: BTreeMap::new(),
+            contact: Contact::default(),
             new_nodes: VecDeque::new(),
             after: Stamp::ZERO,
             deps: EpochVector::default(),
@@ -267,6 +270,7 @@ impl View {
     pub fn ping(&mut self, now: Time) {
         if now >= self.ping_at {
             self.ping_at = now + PING_EVERY;
+            self.contact.check(now, self.nodes.len());
             // A node of a recreated region is pinged too, in case its node comes back with the region's own UUID.
             let connected = self.nodes.iter().filter(|(_, (_, reach))| reach.is_open());
             let opened_at = |node| self.connected_at.get(node).map_or(now.0, |at| at.0);

@@ -88,4 +88,5 @@ mod torn_snapshots;
 mod trims;
 mod unfired;
 mod unheard_raises;
+mod withdrawals;
 mod wrong_answers;

@@ -21,6 +21,7 @@ use super::congestion_window::CongestionWindow;
 use super::key::UNDATED;
 use super::pending::Completion;
 use super::redo::Redo;
+use super::withdrawal::{Attendance, attendance};
 use crate::machine::SessionState;
 use crate::machine::session::Hearsay;
 use crate::machine::view::{SHORT_WAIT, View};
@@ -60,6 +61,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Otherwise it must be [withdrawn](super::withdrawal).
+    fn is_awaited(&self, now: Time, view: &View) -> bool {
+        self.sessions.iter().all(|(it, _)| attendance(now, it, self.deadline, view) == Attendance::Waiting)
+    }
+
     /// Whether its guards count from a place in the region's history. None until the region has said.
     fn is_anchored(&self, view: &mut View) -> Option<bool> {
         self.guarded_from
@@ -180,7 +186,7 @@ impl InFlight {
         };
         if now >= self.resend_at {
             view.signed_commits.resend(head);
-            (0..self.sent.len()).for_each(|place| self.send(place, head, view));
+            (0..self.sent.len()).for_each(|place| self.send(now, place, head, view));
             self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
             self.resends += 1;
             self.is_turned_away = false;
@@ -210,7 +216,7 @@ impl InFlight {
             self.in_flight_bytes += batch.bytes;
             self.sent.push_back(Some(SentBatch { batch, after, once_at: Some(now) }));
             self.in_flight += 1;
-            self.send(self.sent.len() - 1, head, view);
+            self.send(now, self.sent.len() - 1, head, view);
         }
     }
 
@@ -220,8 +226,14 @@ impl InFlight {
         view.backoff(view.tuning.resend_after.max(for_latency), doublings)
     }
 
-    fn send(&self, place: usize, head: NodeId, view: &mut View) {
-        let Some(SentBatch { batch, after, .. }) = &self.sent[place] else { return };
+    fn send(&mut self, now: Time, place: usize, head: NodeId, view: &mut View) {
+        let Some(SentBatch { batch, after, .. }) = &mut self.sent[place] else { return };
+        if !batch.is_awaited(now, view) {
+            match self.sequence {
+                Sequence::Batches => self.follows_refused = true,
+                Sequence::Atomics => batch.placing.is_only_for_repeat = true,
+            }
+        }
         if batch.is_anchored(view) != Some(true) {
             return;
         }

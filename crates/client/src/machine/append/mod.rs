@@ -22,6 +22,7 @@ mod placing;
 mod redo;
 mod run;
 mod submit;
+mod withdrawal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -49,6 +50,8 @@ pub use self::pending::{KeyedPending, Pending};
 use self::placing::Replay;
 use self::redo::Redo;
 pub use self::run::{PendingRun, Run, RunReceipt};
+pub(super) use self::withdrawal::Contact;
+pub use self::withdrawal::{Attendance, CALLERS_PATIENCE, Caller};
 use super::view::View;
 use crate::{AppendError, BadConditions, Refused, Unknown};
 
@@ -307,6 +310,9 @@ impl Appends {
             let Some(lane_writer) = self.lane_writer(writer, lane) else { continue };
             lane_writer.is_dirty = false;
             let due = lane_writer.transmit(now, view);
+            if lane_writer.batches.follows_refused && self.replay.settled_at.is_some() {
+                (self.replay.settled_at, self.replay.retry_at) = (None, Some(now));
+            }
             self.next_due = self.next_due.min(due);
         }
     }

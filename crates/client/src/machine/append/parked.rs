@@ -97,6 +97,13 @@ impl Parked {
         all
     }
 
+    pub fn session(&self) -> &SessionState {
+        match &self.append {
+            ParkedAppend::Entry(entry) => &entry.session,
+            ParkedAppend::Whole(batch) => &batch.sessions[0].0,
+        }
+    }
+
     fn line(&self, writer: WriterId) -> Line {
         match &self.append {
             _ if writer.incarnation != 0 => Line::Writer(writer),

@@ -8,7 +8,8 @@
 //! Every append names the fence as of which its keys were placed, and a lane with a later one refuses it. So the batches that a
 //! lane refuses are a suffix of what it was sent, whatever the topics, and nothing overtakes them. See journal/410.
 //!
-//! A lane also refuses a batch that has a deleted topic among others, and those behind it. They are replayed in the same way.
+//! A lane also refuses a batch that has a deleted topic among others, and those behind it. They are replayed in the same way,
+//! and so is a batch with an entry that is [withdrawn](super::withdrawal).
 //!
 //! A silent lane, or a raise that cannot finish, holds back only what is ordered behind it (BUG-3307):
 //!
@@ -27,6 +28,7 @@ use sennit_wire::{Body, Epoch, Lane, Refusal, Sequence, Time, TopicId, WriterId}
 use super::parked::{Forwards, Line, Parked, ParkedAppend, ParkedLines};
 use super::redo::Redo;
 use super::submit::{Sender, keyed_topics};
+use super::withdrawal::{Attendance, attendance};
 use super::{Batch, Destination, LaneWriter, NoRoom};
 use crate::machine::ClientCore;
 use crate::{AppendError, Refused};
@@ -194,8 +196,14 @@ impl ClientCore {
         let (mut queue, mut has_begun) = (self.appends.replay.parked.take(line), false);
         let writer = if let Line::Writer(id) = line { *id } else { self.appends.own };
         self.appends.budget.is_lifted = true;
-        while let Some(parked) = queue.pop_front_if(|it| it.deadline <= now || self.can_replay(it)) {
-            if parked.deadline <= now {
+        while let Some(parked) = queue.front() {
+            let attendance = attendance(now, parked.session(), parked.deadline, &self.view);
+            let is_over = parked.deadline <= now || attendance == Attendance::Gone;
+            if !is_over && (attendance == Attendance::InDoubt || !self.can_replay(parked)) {
+                break;
+            }
+            let parked = queue.pop_front().expect("it has a front");
+            if is_over {
                 let error = AppendError::Refused(Refused::NeverSent(parked.lane));
                 self.fail_parked(writer, parked, error);
                 continue;

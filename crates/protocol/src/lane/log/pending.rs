@@ -63,8 +63,7 @@ impl PendingAppend {
     pub fn check_turn(&self, builder: &RecordBuilder) -> Result<(), Refusal> {
         let (state, refusal) = (&builder.state, Refusal::BatchedWithDeleted);
         let follows_refused = self.append.placing.follows_refused
-            || state.deleted_shards > 0
-                && self.append.id.writer.incarnation == 0
+            || self.append.id.writer.incarnation == 0
                 && state.dedup.unconfirmed_receipt_before(self.principal, &self.append)
                     == Some(Receipt::Refused(refusal));
         if follows_refused { Err(refusal) } else { Ok(()) }
