@@ -380,9 +380,28 @@ fn serials_stay_inside_the_window() {
         sent.extend(script.sent(0));
         answered += 1;
     }
-    assert_eq!(sent.len() as u64, WRITER_WINDOW);
+    let (old, new): (Vec<_>, Vec<_>) = sent.iter().cloned().partition(|it| it.id.writer == sent[0].id.writer);
+    assert_eq!((old.len() as u64, serials(&new)), (WRITER_WINDOW, vec![(0, 0)]));
+    assert!(
+        (1..=MAX_ATOMIC_SHARDS as u64)
+            .all(|count| new[0].id.writer.key % count == old[0].id.writer.key % count)
+    );
+    assert_eq!(script.sent(1000)[0].id, sent[0].id);
+    assert!(!script.client.is_complete());
     script.answer(&sent[0], Receipt::Stamped(stamp(11)));
-    assert_eq!(serials(&script.sent(0)), [(WRITER_WINDOW, WRITER_WINDOW)]);
+    assert!(script.client.is_complete());
+}
+
+/// BUG-3154. A lane that has forgotten the writer knows a late copy by its `after`.
+#[test]
+fn a_guards_stamp_does_not_make_its_append_seem_recent() {
+    let mut script = Script::new(eager());
+    let mut forged =
+        Bookmark::new(ClusterId(1), BookmarkPart { shards: shard_ranges(&[Shard(0)]), ..Default::default() });
+    forged.delivered[Origin(0)] = stamp(1 << 40);
+    let conditions = sennit::Conditions::new().tag("a").unless_changed(&forged);
+    script.client.submit_if(Time(0), &script.session, &[Shard(0)], b"", &conditions).unwrap();
+    assert_eq!(script.sent(0)[0].after, stamp(5));
 }
 
 #[test]

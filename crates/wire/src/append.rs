@@ -33,6 +33,15 @@ pub struct WriterId {
     pub incarnation: u64,
 }
 
+impl WriterId {
+    /// Another id for a client's own writer, under which each atomic append has the same [coordinator](crate::Layout::coordinator).
+    pub fn alias(self, random: u64) -> Self {
+        /// The least common multiple of the numbers up to `MAX_ATOMIC_SHARDS`.
+        const PERIOD: u64 = 720_720;
+        Self { key: self.key % PERIOD + random % (u64::MAX / PERIOD) * PERIOD, ..self }
+    }
+}
+
 /// A writer numbers its appends to each lane in two independent sequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub enum Sequence {

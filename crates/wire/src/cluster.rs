@@ -112,7 +112,9 @@ impl Layout {
         match (key, tagging.and_then(|tagging| tagging.lanes(*self).max())) {
             (Some(key), _) => self.home(key.hash.0),
             (None, Some(highest)) => highest,
-            (None, None) => self.lane_of(ascending[(writer.key % ascending.len() as u64) as usize]),
+            (None, None) => {
+                self.lane_of(ascending[(writer.key % ascending.len().min(MAX_ATOMIC_SHARDS) as u64) as usize])
+            }
         }
     }
 

@@ -907,13 +907,14 @@ fn open_bug_an_append_to_hundreds_of_keys_goes_on_after_a_raise() {
     outcome.unwrap();
 }
 
+/// BUG-3307.
 #[test]
-#[ignore = "open bug: BUG-3307"]
-#[should_panic(expected = "they wait for the first")]
-fn open_bug_atomic_appends_pass_one_that_is_unanswered() {
+fn atomic_appends_pass_one_that_is_unanswered() {
     let mut shop = Shop::open(0);
-    shop.world
-        .drop_messages(|it| matches!(it.response(), Some(Response::Receipt { id, .. }) if id.serial == 0));
+    let first = std::cell::OnceCell::new();
+    shop.world.drop_messages(
+        move |it| matches!(it.response(), Some(Response::Receipt { id, .. }) if id == first.get_or_init(|| *id)),
+    );
     let (_, done) = shop.start(EAST, async |client, _| {
         let (session, tagged, mut last) = (client.session(), Conditions::new().tag("one"), None);
         for _ in 0..=sennit_wire::WRITER_WINDOW {

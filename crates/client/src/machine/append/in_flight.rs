@@ -136,6 +136,23 @@ impl InFlight {
         }
     }
 
+    pub fn writer(&self) -> WriterId {
+        self.writer
+    }
+
+    /// For atomic appends, if a few old ones keep the window shut. It goes on under another id, and returns those to be
+    /// finished under this one (BUG-3307). A named writer has only one id.
+    pub fn leave_stragglers(&mut self, view: &mut View) -> Option<Self> {
+        if (self.sent.len() as u64) < WRITER_WINDOW || self.waiting.is_empty() || self.writer.incarnation != 0
+        {
+            return None;
+        }
+        let mut next =
+            Self::new(self.writer.alias(view.random.u64(..)), self.lane, self.sequence, self.fence);
+        (next.waiting, next.latency) = (std::mem::take(&mut self.waiting), self.latency);
+        Some(std::mem::replace(self, next))
+    }
+
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Body, Epoch, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Placing, Sequence,
-    Shard, Time, WriterId, put_batch_entry,
+    AppendId, Body, Epoch, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Placing,
+    Sequence, Shard, Time, WriterId, put_batch_entry,
 };
 
 use super::destination::Destination;
@@ -51,6 +51,8 @@ pub struct LaneWriter {
     open: Option<OpenBatch>,
     pub batches: InFlight,
     pub atomics: InFlight,
+    /// Atomic appends that are unanswered under the writer's [earlier ids](InFlight::leave_stragglers).
+    stragglers: Vec<InFlight>,
     /// The size of the last batch, which is the best guess at the next.
     last_bytes: usize,
     /// It is on the list for the next advance.
@@ -64,6 +66,7 @@ impl LaneWriter {
             open: None,
             batches: InFlight::new(writer, lane, Sequence::Batches, fence),
             atomics: InFlight::new(writer, lane, Sequence::Atomics, fence),
+            stragglers: Vec::new(),
             last_bytes: 0,
             is_dirty: false,
         }
@@ -76,8 +79,20 @@ impl LaneWriter {
         }
     }
 
+    pub fn window_of(&mut self, id: AppendId) -> Option<&mut InFlight> {
+        let is_atomic = id.sequence == Sequence::Atomics;
+        self.windows().skip(is_atomic.into()).find(|it| it.writer() == id.writer)
+    }
+
+    pub fn windows(&mut self) -> impl Iterator<Item = &mut InFlight> {
+        [&mut self.batches, &mut self.atomics].into_iter().chain(&mut self.stragglers)
+    }
+
     pub fn is_empty(&self) -> bool {
-        !self.has_batches() && self.atomics.is_empty() && self.atomics.refused.is_empty()
+        !self.has_batches()
+            && self.atomics.is_empty()
+            && self.atomics.refused.is_empty()
+            && self.stragglers.is_empty()
     }
 
     fn has_batches(&self) -> bool {
@@ -198,7 +213,7 @@ impl LaneWriter {
         if self.open.as_ref().is_some_and(|open| now >= open.opened + view.tuning.timeout) {
             self.close_batch(&view.tuning);
         }
-        self.batches.pop_expired(now, view).or_else(|| self.atomics.pop_expired(now, view))
+        self.windows().find_map(|window| window.pop_expired(now, view))
     }
 
     /// When the open batch is to be closed, unless it fills first.
@@ -223,6 +238,9 @@ impl LaneWriter {
             self.batches.transmit(now, head, view);
             close_at = Time::NEVER;
         }
+        self.stragglers.retain(|it| !it.is_empty());
+        self.stragglers.extend(self.atomics.leave_stragglers(view));
+        self.stragglers.iter_mut().for_each(|it| it.transmit(now, head, view));
         self.atomics.keep_pace_with(&self.batches);
         let atomics_at = match head.and_then(|head| self.atomics_at(head, view)).filter(|at| *at > now) {
             Some(at) => at,
@@ -231,7 +249,11 @@ impl LaneWriter {
                 self.atomics.wake_at()
             }
         };
-        close_at.min(self.batches.wake_at()).min(atomics_at)
+        self.stragglers
+            .iter()
+            .chain([&self.batches])
+            .map(InFlight::wake_at)
+            .fold(close_at.min(atomics_at), Time::min)
     }
 
     /// When the next atomic append is to be sent.

@@ -37,7 +37,7 @@ pub use self::budget::NoRoom;
 pub(crate) use self::conditions::Chooser;
 pub use self::conditions::Conditions;
 pub use self::destination::{Destination, Destinations, KeySpread, PlacedBy};
-use self::in_flight::Batch;
+use self::in_flight::{Batch, InFlight};
 pub use self::key::{AppendKey, TokenTag};
 use self::lane_writer::LaneWriter;
 pub use self::named::{NamedWriter, OpenWriter};
@@ -135,6 +135,15 @@ impl Appends {
         self.writers.get_mut(&writer)?.lane_writers.get_mut(usize::from(lane.0))
     }
 
+    /// The client's own writer may have sent an append under an alias.
+    fn writer_of(&self, id: AppendId) -> WriterId {
+        if id.writer.incarnation == 0 { self.own } else { id.writer }
+    }
+
+    fn window_of(&mut self, lane: Lane, id: AppendId) -> Option<&mut InFlight> {
+        self.lane_writer(self.writer_of(id), lane)?.window_of(id)
+    }
+
     fn mark_dirty(&mut self, writer: WriterId, lane: Lane) {
         if self
             .lane_writer(writer, lane)
@@ -159,34 +168,28 @@ impl Appends {
     }
 
     pub fn resend(&mut self, now: Time, lane: Lane) {
-        self.mark_lane_dirty(lane, |lane_writer| {
-            lane_writer.batches.resend(now);
-            lane_writer.atomics.resend(now);
-        });
+        self.mark_lane_dirty(lane, |lane_writer| lane_writer.windows().for_each(|it| it.resend(now)));
     }
 
     pub fn back_off(&mut self, now: Time, lane: Lane, view: &mut View) {
-        self.mark_lane_dirty(lane, |lane_writer| {
-            lane_writer.batches.back_off(now, view);
-            lane_writer.atomics.back_off(now, view);
-        });
+        self.mark_lane_dirty(lane, |lane_writer| lane_writer.windows().for_each(|it| it.back_off(now, view)));
     }
 
     pub fn handle_crowded(&mut self, lane: Lane, id: AppendId) {
-        if let Some(lane_writer) = self.lane_writer(id.writer, lane) {
-            lane_writer.window(id.sequence).handle_crowded(id.serial);
+        if let Some(window) = self.window_of(lane, id) {
+            window.handle_crowded(id.serial);
         }
     }
 
     pub fn handle_run_offset(&mut self, lane: Lane, id: AppendId, offset: Box<RunOffset>) {
-        if let Some(lane_writer) = self.lane_writer(id.writer, lane) {
-            lane_writer.window(id.sequence).handle_run_offset(id.serial, offset);
+        if let Some(window) = self.window_of(lane, id) {
+            window.handle_run_offset(id.serial, offset);
         }
     }
 
     /// When an append that is still unanswered was sent, unless it has been sent again.
     pub fn sent_at(&mut self, lane: Lane, id: AppendId) -> Option<Time> {
-        self.lane_writer(id.writer, lane)?.window(id.sequence).sent_at(id.serial)
+        self.window_of(lane, id)?.sent_at(id.serial)
     }
 
     /// Takes a head's receipt, and gives its outcome to every entry of the batch. A repeated receipt does nothing.
@@ -208,11 +211,11 @@ impl Appends {
         if let Receipt::Refused(Refusal::Resized(_) | Refusal::BatchedWithDeleted) = receipt {
             self.replay.settled_at = None;
         }
-        let Some(lane_writer) = self.lane_writer(id.writer, lane) else { return };
         let goes_on = matches!(receipt, Receipt::Stamped(_) | Receipt::Refused(Refusal::Resized(_)));
-        let Some(batch) = lane_writer.window(id.sequence).complete(now, id.serial, goes_on, view) else {
-            return;
-        };
+        let Some(window) = self.window_of(lane, id) else { return };
+        let Some(batch) = window.complete(now, id.serial, goes_on, view) else { return };
+        let id = AppendId { writer: self.writer_of(id), ..id };
+        let lane_writer = self.lane_writer(id.writer, lane).expect("it had the batch");
         let is_to_be_replayed = match receipt {
             Receipt::Refused(Refusal::Resized(fence)) => {
                 view.topics.hear_of_fence(fence);
