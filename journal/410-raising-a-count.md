@@ -18,7 +18,7 @@ These were reasoned about, and only those in bold were built.
 | Telling writers | Never refuse, and let each client change when it hears | Two clients could invert a key's acknowledged entries, and no group could ever part a class. |
 | | Warn, wait, and then refuse | A writer with a full buffer would see errors. |
 | | Refuse only batches that have the topic | Another topic's entries in such a batch would be overtaken. |
-| | **Refuse every older batch, and place its entries again in the client** | Every client that places keys pauses at each fence. A batch keeps a note of each key's hash. |
+| | **Refuse every older batch, and place its entries again in the client** | Every client that places keys pauses each lane at each fence. A batch keeps a note of each key's hash. |
 | Guards | Also append to the key's first shard, as for 0.3's moved keys | Every guarded append would span two lanes for good. |
 | | **A guard from before the raise is stale** | A reader's bookmark must move there with no entry. Groups needed that too. |
 | A tag that is no key (BUG-2380) | Allow it, as a topic of several shards does | Keys that shared a shard stop sharing the tag, silently. On one shard, that is all keys. |

@@ -1,12 +1,6 @@
 # BUG-3053: a woken broker carried out abandoned requests
 
-2027-01-09. Severity: critical. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** A node that is paused or cut off for under 10 s still sends the appends that it had begun for Kafka's or HTTP's callers. If a caller gave up sooner, its old append can land after its later ones.
-
-**How to avoid it.** Have callers wait over 10 s for an answer, as Kafka's clients do by default, or use an idempotent producer.
+2027-01-09. Severity: critical. Status: fixed.
 
 **How it showed.** Independent tests of Kafka's port paused a node while its callers timed out and went elsewhere. On waking it deleted a later topic of the same name, trimmed 100 later records, or appended a stale value last.
 
@@ -18,8 +12,10 @@
 
 **What an independent test of the fix found.** Any request from a caller in doubt ended its connection, so a request for metadata took the `acks=0` records behind it along. Only changes are refused now, and a second of silence ends a doubt. A second test trimmed a later record with a request that had queued behind a slow read, so those count as steps too.
 
-**What is left.** An append that has passed the check belongs to the node's own client, which resends it for 10 s. To withdraw it, that client must take one caller's entry out of a shared batch, or stop resending after a stall. Neither is built. Two scripts in `testing/reproductions` show it.
+**Appends in flight.** An append that had passed the check belonged to the node's own client, which sent it again for 10 s. That client now asks about the caller before each send. A caller has gone if it has hung up, if the thread has stalled for 3 s, or if the append has waited for 3 s and the client has meanwhile lost touch with half of its region. The batch is then sent only in case it is a repeat. The lane logs a refusal, which bars any older copy, and other callers' entries are replayed in order. After a stall of half a second, appends first wait 250 ms, so that a hang-up which is behind them in the socket is read.
 
-**Cost.** After a stall of 3 s, a broker closes the connections that ask for anything in the next second. A producer that hangs up without waiting for its acknowledgements may have its last records dropped.
+**What no fix can do.** Neither protocol dates a request. So a copy that is on the network as its caller gives up may still land, as may the append of a caller that gives up within 3 s and whose hang-up is lost. Its outcome is unknown to that caller, as promise 6 says.
 
-**Test.** `test_a_woken_broker_carries_out_no_old_request`.
+**Cost.** An append that is withdrawn fails with a retryable error, and pauses its gateway's appends to that lane for a round trip. After a stall of 3 s, a broker closes the connections that ask for anything in the next second. A producer that hangs up without waiting for its acknowledgements may have its last records dropped.
+
+**Tests.** `test_a_woken_broker_carries_out_no_old_request`, `test_a_node_that_was_cut_off_appends_nothing_for_an_http_caller_that_has_gone`, the scripts in `withdrawals.rs`, and mutant 3053.

@@ -4,24 +4,26 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** An idempotent Kafka producer whose record times out renumbers its other batches, which can then be stored twice. That takes Java's client, or librdkafka with `socket.max.fails` other than 1.
+**What happens.** With `socket.max.fails` other than 1, librdkafka's idempotent producer can have a record stored twice. Within 3 s, its request must time out, the same connection must refuse another of its records for good, and it must send the first again.
 
-**How to avoid it.** Give records a long delivery timeout, and treat a timeout as a possible duplicate.
+**How to avoid it.** Leave `socket.max.fails` at its default.
 
 **How it showed.** An independent test killed nodes under an idempotent producer with librdkafka's default partitioner. Its records for a topic without keys were stored twice. [BUG-2606](bug-2606-a-batch-behind-a-refused-one-caused-duplicates.md) had left this open.
 
 **Cause.** After any final refusal, librdkafka takes a new epoch and renumbers its unanswered batches. A lane did not compare batches across epochs. Nor does Kafka 4.4.
 
-**Fix.** A lane keeps a digest of the last record of each recent batch, and of its first run, with their timestamps. A new epoch whose first run has such a record is refused with `OUT_OF_ORDER_SEQUENCE_NUMBER`, at which librdkafka stops.
+**Fix.** A lane keeps a digest of the last record of each recent batch, and of its first run, with their timestamps. A new epoch whose first batch has such a record is refused with `OUT_OF_ORDER_SEQUENCE_NUMBER`, at which librdkafka stops.
 It is not refused if [its connection has had the answers](bug-3201-a-resent-record-stopped-its-producer.md).
 
 **Tries that failed.** The first fix compared only first records. An independent test had a batch's oldest record time out, and librdkafka renumbered the rest.
 To acknowledge the batch as a repeat would lose a record that was really sent twice.
 
-**The cost.** A producer stops where it would have stored a duplicate.
+**What an independent test of the second fix found.** Java's client answered the refusal with another epoch, and was let through. It now gets `PRODUCER_FENCED`, unless its connection had acknowledged every earlier batch.
+librdkafka with `socket.max.fails` keeps its connection after a timeout, so a late answer counted as received. An answer now counts only if the client persists as Java's does, or if a refusal on that connection explains the new epoch, within 3 s.
+A batch of over 2 MiB could also be renumbered from its middle. A broker now shows the lane the later runs of an epoch's first batch, before it submits any.
 
-**What remains.** A batch of over 2 MiB has runs in its middle. If only its records from one of those on are renumbered, that can pass unnoticed. So can a client that answers the refusal with yet another epoch.
+**The cost.** A producer stops where it would have stored a duplicate. The first batch of a later epoch is sent to its lane twice, beyond its first MiB.
 
-**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, and `test_the_end_of_an_unanswered_batch_is_known_under_a_later_epoch`.
+**Why the rest is left.** On the wire it equals BUG-3201: a record, its answer, a refusal, and the same record under a new epoch. Nothing tells a broker whether librdkafka took that answer. So it must either store both or stop both, and the second would stop producers with default settings and no fault.
 
-**What an independent test of the fix found.** The broker assumes that a client which misses an answer closes its connection. Java's client answers the refusal with another epoch. See its scripts in `testing/reproductions`.
+**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, and the three in `test_producers.py` that name a later epoch. `open_bug_an_answer_that_came_too_late_beside_a_refusal_does_not_count` shows what is left.

@@ -8,8 +8,8 @@ It was in no release.
 
 **Cause.** The lane took the second record for a renumbered one, though the first had been acknowledged.
 
-**Fix.** A broker tells the lane how far it has answered the producer on the same connection. If that covers every batch, nothing was renumbered. A client that is refused, and takes yet another epoch, goes on too.
+**Fix.** A broker tells the lane how far it has answered the producer on the same connection. If that covers every batch, nothing was renumbered.
 
-**The cost.** A connection remembers up to 4,096 places. librdkafka is still stopped by such a twin if it has changed connections since the first one's answer.
+**The cost.** A connection remembers up to 4,096 places. Such a twin still stops a client that has changed connections since the first one's answer. It stops librdkafka too unless that connection gave the refusal, and the twin comes within 3 s. A broker cannot tell those from a renumbered record ([BUG-3057](bug-3057-a-renumbered-batch-was-stored-twice.md)).
 
-**Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`.
+**Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`, and `only_its_own_refusal_explains_a_new_epoch_and_not_for_long`.

@@ -1,12 +1,6 @@
 # BUG-3302: after an overrule, a retry got a stamp for a lost entry, or was appended twice
 
-2027-01-09. Severity: critical. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** If a topic was raised and a lane then overruled, a keyed retry can get the stamp of an entry that is lost.
-
-**How to avoid it.** After an overrule, read the shard to see what is there.
+2027-01-09. Severity: critical. Status: fixed.
 
 **How it showed.** An independent test of retries wiped one lane's three disks, overruled it, and repeated 280 keyed appends. 33 got stamps for entries that were gone, and 17 with undated keys were stored again.
 
@@ -15,8 +9,8 @@
 **Fix.** The map keeps each lane's last overrule. Every other lane logs its own clock when it hears of one, and answers "too old" to the retry of an earlier entry with a shard there. That covers atomic appends without keys too.
 A key now says whether it is undated, and an overruled lane calls unknown ones too old until its lost keys would have expired.
 
-**Cost.** For `key_window` and an eighth after an overrule, new undated keys of that lane fail, and so do retries of entries that survived in it. Format 7 gains three fields and two changes.
+**A gap in the first fix.** An independent test raised the topic first, so the retry named other shards than its entry had. A retry by key in a raised topic is now doubted whichever lane was overruled, since its key's lane does not know which count placed the entry.
 
-**Tests.** The last two in `overruled_keys.rs`, and mutants 3302 and 3280.
+**Cost.** For `key_window` and an eighth after an overrule, new undated keys of that lane fail, and so do retries of entries that survived in it, or anywhere in a raised topic. Format 7 gains three fields and two changes.
 
-**What an independent test of the fix found.** `unless_lost` checks the retry's shards, and not those that its keys had. See its scripts in `testing/reproductions`.
+**Tests.** The last three in `overruled_keys.rs`, and mutants 3302 and 3280.

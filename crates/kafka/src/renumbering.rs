@@ -90,6 +90,13 @@ mod tests {
         answers.received_before(0, RecordSequence { epoch: 1, first: 0, ..next }) == Some(next)
     }
 
+    #[test]
+    #[ignore = "open bug: BUG-3057"]
+    #[should_panic(expected = "it counts as received")]
+    fn open_bug_an_answer_that_came_too_late_beside_a_refusal_does_not_count() {
+        assert!(!is_received(Instant::now() + Duration::from_secs(3600), 1), "it counts as received");
+    }
+
     /// BUG-3201.
     #[test]
     fn only_its_own_refusal_explains_a_new_epoch_and_not_for_long() {
