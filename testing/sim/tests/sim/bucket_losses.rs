@@ -2067,7 +2067,10 @@ fn a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket() {
     world.order(EAST, AdminCommand::Enlist(other));
     world.run_for(3 * SECOND);
     world.refuse_writes(Some("/0/0/"));
-    world.harm_object(&objects(&world)[0], ObjectHarm::Flip);
+    // The change of head can abandon an upload, so several objects may begin with the first record.
+    for path in objects(&world).iter().filter(|path| path.contains("-1.")) {
+        world.harm_object(path, ObjectHarm::Flip);
+    }
     world.hide_bucket_from(Vec::new());
     assert_eq!(holders(&world, 1), 1);
 
@@ -2075,6 +2078,7 @@ fn a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket() {
     world.order(EAST, AdminCommand::Drain(holder));
     world.run_for(10 * SECOND);
     assert!(needed(&world) > 0);
+    assert!(world.server(holder).unwrap().store().lost_in_bucket(STREAM).any(|lost| lost.contains(&1)));
     world.refuse_writes(None);
     world.outwait(|world| (needed(world) > 0).then(|| "the node is needed".into()));
     world.destroy(holder);
