@@ -4,18 +4,21 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** While a lane's other nodes are down, a node that missed a trim can serve the trimmed entries. It must have been paused through the trim, or have an old disk and a drained node beside it.
+**What happens.** A node that is cut off from its region before a trim serves the trimmed entries to clients that still reach it. So do nodes that have all missed a trim, while every node that knows of it is down.
 
-**How to avoid it.** Start the lane's other nodes.
+**How to avoid it.** Stop a node that is cut off, and start the lane's other nodes. A read to the end is never affected.
 
 **How it showed.** An independent test of old disks put one back in a node of three, and started that first after a power cut. Readers got entries that had been trimmed, and a deleted topic's.
+A test of the first fix got them from a node that was paused through a trim, and from an old disk beside a node that had been drained.
 
-**Cause.** A replica that has not caught up may serve what it knows to be committed. It checked its log only against the map on the same disk, and its cutoffs against nothing.
+**Cause.** A replica may serve what it knows to be committed. It checked its log only against the map on the same disk, and its cutoffs against nothing.
 
-**Fix.** H5, in `server/known_trims.rs`. A new process serves a lane's history only once another holder's inventory has come, and none shows a later trim. To wait for a controller would have ended all reads while a region waits for one node.
+**Fix.** H5, in `server/known_trims.rs`. A process that has started, or has been paused for a second, serves a lane only once another holder's inventory has come, and none shows a later trim.
+That holder must be a member, unless most of the region is running. After a pause its inventory must acknowledge a new one of the woken node's, since older ones wait in the sockets.
 
-**Cost.** A lane cannot be read while its only running holder has just restarted. If every running holder has an old disk, they still confirm each other until an intact one starts.
+**Cost.** A lane cannot be read while its only running holder has restarted or woken. After any such pause, reads wait for a round trip.
 
-**Test.** `an_old_disk_that_starts_first_after_a_power_cut_gives_no_trimmed_entry`, and mutant 3304.
+**Why the rest has no fix.** The promises say that a region which has lost its majority can still be read. A node that is cut off sees just what the last survivor of a power cut sees, so it must do the same.
+A trim could wait for it, but then one dead node would stop all trims. Likewise two stale nodes see just what they would if the third had died before any trim.
 
-**What an independent test of the fix found.** The check is made once for each process, and a node that was drained earlier can be its witness. See its scripts in `testing/reproductions`.
+**Test.** Three scripts in `stale_nodes.rs`, and mutant 3304. `open_bug_a_node_that_is_cut_off_gives_no_trimmed_entry` shows what is left.

@@ -286,8 +286,8 @@ impl Server {
                 let can_answer_now = read.need == Stamp::ZERO || read.seek.from <= tip.position.index;
                 let is_serving = replica.is_some_and(|replica| {
                     // Only what the lane has committed may be called trimmed.
-                    (replica.serves_reads()
-                        || (can_answer_now && self.known_trims.may_serve_history(ctx, replica)))
+                    (replica.serves_reads() || can_answer_now)
+                        && self.known_trims.may_serve(ctx, replica)
                         && !has_uncommitted_trim(&ctx.store, replica.log(), read.stream.origin)
                         && doubtful_end(ctx, read.stream).is_none()
                 });
@@ -310,9 +310,7 @@ impl Server {
                 let replica = self.replicas.get(usize::from(stream.lane.0));
                 let response = if !selection.fits(ctx.setup.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
-                } else if replica
-                    .is_some_and(|it| it.serves_reads() || self.known_trims.may_serve_history(ctx, it))
-                {
+                } else if replica.is_some_and(|it| self.known_trims.may_serve(ctx, it)) {
                     Response::Cutoffs { id, cutoffs: cutoffs_of(ctx, stream, selection) }
                 } else {
                     Response::Read { id: ReadId { cursor: id, serial: 0 }, answer: ReadAnswer::Elsewhere }

@@ -1,45 +1,78 @@
-//! H5: a process gives readers nothing of a lane until a second disk has confirmed that it knows of the lane's trims.
+//! H5: a process that may have missed a lane's trims gives readers nothing of it until another holder has confirmed that it has not.
 //!
 //! An old copy of a disk has a true prefix of the entries, so it looks whole. But it may have entries that have been trimmed since,
-//! or whose topic has been deleted. Other nodes' inventories show that, and need no controller. The check is made once, since a
-//! running node hears of each trim within about a second.
+//! or whose topic has been deleted. So may a process that wakes from a pause. Other nodes' inventories show that, and need no
+//! controller. A former member may have been stopped before the trim, so its word counts only if most of the region is running.
+//!
+//! A process that has kept running needs none. It cannot tell whether it is cut off or is the last survivor, which must serve.
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{Lane, Stream};
+use sennit_wire::{InventoryVersion, Lane, NodeId, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
+use crate::keep::history::HistoryKeeper;
 use crate::lane::replica::Replica;
+use crate::timeouts::MAX_PAUSE_WITH_KNOWN_TRIMS;
 
-/// The lanes that have passed the check.
 #[derive(Default)]
-pub(super) struct KnownTrims(BTreeSet<Lane>);
+pub(super) struct KnownTrims {
+    /// The lanes that have passed the check since the process started, or last woke.
+    confirmed: BTreeSet<Lane>,
+    ticked_at: Option<Time>,
+    /// This node's first inventory after its last pause. A node's word from before it had that one may have waited in a socket.
+    woken: Option<InventoryVersion>,
+}
 
 impl KnownTrims {
-    pub fn tick(&mut self, ctx: &NodeContext, replicas: &[Replica]) {
+    pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], history: &mut HistoryKeeper) {
+        if self.has_just_woken(ctx.now) {
+            self.confirmed.clear();
+            self.woken = Some(history.ask_for_inventories(ctx));
+        }
+        self.ticked_at = Some(ctx.now);
         for replica in replicas {
-            if !self.0.contains(&replica.log().lane) && replica.is_verified(ctx) && is_confirmed(ctx, replica)
+            let lane = replica.log().lane;
+            if !self.confirmed.contains(&lane)
+                && replica.is_verified(ctx)
+                && (self.has_caught_up(replica) || self.has_witness(ctx, replica, history))
             {
-                self.0.insert(replica.log().lane);
+                self.confirmed.insert(lane);
             }
         }
     }
 
-    /// Whether a replica that has not caught up may give readers what it has.
-    pub fn may_serve_history(&self, ctx: &NodeContext, replica: &Replica) -> bool {
-        replica.is_verified(ctx) && self.0.contains(&replica.log().lane)
+    /// Whether the replica may give readers what it has.
+    pub fn may_serve(&self, ctx: &NodeContext, replica: &Replica) -> bool {
+        let is_confirmed = self.confirmed.contains(&replica.log().lane) && replica.is_verified(ctx);
+        !self.has_just_woken(ctx.now) && (is_confirmed || self.has_caught_up(replica))
     }
-}
 
-fn is_confirmed(ctx: &NodeContext, replica: &Replica) -> bool {
-    let (log, me) = (replica.log(), ctx.setup.me.node);
-    let mut holdings = RangeMap::holdings(ctx, ctx.local(log.lane));
-    let is_alone = ctx.map.placement(log.lane).is_some_and(|it| it.nodes().eq([me]));
-    let has_witness = is_alone || holdings.any(|(node, it)| node != me && !it.has_diverged);
-    let is_behind = |origin| {
-        let stream = Stream { lane: log.lane, origin };
-        RangeMap::has_newer_cutoffs(ctx, stream)
-            || RangeMap::trimmed(ctx, stream) > log.trimmed_through(origin)
-    };
-    replica.serves_reads() || has_witness && !ctx.setup.cluster.origins().any(is_behind)
+    fn has_just_woken(&self, now: Time) -> bool {
+        self.ticked_at.is_some_and(|at| now - at > MAX_PAUSE_WITH_KNOWN_TRIMS)
+    }
+
+    /// After a pause, a replica may only believe that it is still a member.
+    fn has_caught_up(&self, replica: &Replica) -> bool {
+        self.woken.is_none() && replica.serves_reads()
+    }
+
+    fn has_witness(&self, ctx: &NodeContext, replica: &Replica, history: &HistoryKeeper) -> bool {
+        let (log, me) = (replica.log(), ctx.setup.me.node);
+        let Some(placement) = ctx.map.placement(log.lane) else { return false };
+        let is_recent = |node| self.woken.is_none_or(|version| history.has_heard(node, version));
+        let serving = || ctx.map.present_nodes().filter(|node| ctx.map.is_serving(*node));
+        let is_running =
+            |node: &NodeId| *node == me || is_recent(*node) && RangeMap::live(ctx).any(|(it, _)| it == *node);
+        let has_majority = 2 * serving().filter(is_running).count() > serving().count();
+        let has_heard = RangeMap::holdings(ctx, ctx.local(log.lane)).any(|(node, it)| {
+            node != me && (has_majority || placement.has_node(node)) && !it.has_diverged && is_recent(node)
+        });
+        let is_behind = |origin| {
+            let stream = Stream { lane: log.lane, origin };
+            RangeMap::has_newer_cutoffs(ctx, stream)
+                || RangeMap::trimmed(ctx, stream) > log.trimmed_through(origin)
+        };
+        (placement.nodes().eq([me]) || has_heard) && !ctx.setup.cluster.origins().any(is_behind)
+    }
 }

@@ -181,6 +181,22 @@ impl HistoryKeeper {
         }
     }
 
+    /// Whether the node has acknowledged this version of this node's inventory, or a later one.
+    pub fn has_heard(&self, node: NodeId, (run, number): InventoryVersion) -> bool {
+        self.acknowledged.get(&node).is_some_and(|it| it.0 == run && it.1 >= number)
+    }
+
+    /// Has every node send its inventory at once. Returns a new version of this node's, which the answers acknowledge.
+    pub fn ask_for_inventories(&mut self, ctx: &mut NodeContext) -> InventoryVersion {
+        let own = ctx.known.ranges.nodes.get_mut(&ctx.setup.me.node);
+        // A node that has taken no inventory has acknowledged none either.
+        let Some(own) = own else { return (ctx.setup.me.boot_id, 0) };
+        own.version.1 += 1;
+        let version = own.version;
+        self.send_inventory(ctx, false);
+        version
+    }
+
     pub fn set_lately_full(&mut self, was_lately_full: bool) {
         self.is_send_due |= was_lately_full != self.was_lately_full;
         self.was_lately_full = was_lately_full;
@@ -253,7 +269,7 @@ impl HistoryKeeper {
             self.begin_release(ctx);
         }
         if std::mem::take(&mut self.is_send_due) {
-            self.send_inventory(ctx);
+            self.send_inventory(ctx, true);
         }
     }
 
@@ -281,12 +297,14 @@ impl HistoryKeeper {
         has_changed
     }
 
-    fn send_inventory(&self, ctx: &mut NodeContext) {
+    /// A node whose own inventory is not acknowledged sends that again.
+    fn send_inventory(&self, ctx: &mut NodeContext, acknowledges: bool) {
         for node in ctx.map.present_nodes().filter(|node| *node != ctx.setup.me.node).collect::<Vec<_>>() {
             let NodeInventory { version, ref inventory, room_bytes, .. } =
                 ctx.known.ranges.nodes[&ctx.setup.me.node];
             let inventory = (self.acknowledged.get(&node) != Some(&version)).then(|| inventory.clone());
-            let acknowledged = ctx.known.ranges.nodes.get(&node).map(|holder| holder.version);
+            let acknowledged =
+                ctx.known.ranges.nodes.get(&node).filter(|_| acknowledges).map(|holder| holder.version);
             let update = InventoryUpdate {
                 version,
                 room_bytes,
@@ -303,12 +321,9 @@ impl HistoryKeeper {
         RangeMap::update_admitted(ctx);
         (self.plan, self.is_plan_stale) = (RepairPlan::make(ctx, self.began, &self.handover), false);
         // Another node may have lost or released the same records, and each would still count on the other.
-        let has_heard = |node, (run, number): InventoryVersion| {
-            node == ctx.setup.me.node
-                || self.acknowledged.get(&node).is_some_and(|it| it.0 == run && it.1 >= number)
-        };
-        self.damaged_version
-            .take_if(|version| RangeMap::live(ctx).all(|(node, _)| has_heard(node, *version)));
+        let mut others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.setup.me.node);
+        self.damaged_version =
+            self.damaged_version.filter(|version| others.any(|(node, _)| !self.has_heard(node, *version)));
         self.plan.report.is_complete &= self.damaged_version.is_none();
         // A node that has only just started has yet to hear from the others.
         if ctx.now - self.began < INVENTORY_TIMEOUT && !self.plan.report.unheard.is_empty() {
