@@ -12,3 +12,4 @@ and after `forget` a read got 0 of 500 entries.
 **The cost.** A drain downloads what its node holds and others have evicted, and so waits for a bucket that is down.
 
 **The test.** `a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket`. Mutant 3348.
+It once failed under another salt by its own fault: it damaged an abandoned upload, and the bucket had lost nothing. It now damages every object with the first record, and checks that the loss was found.

@@ -198,7 +198,7 @@ impl Catalog {
     pub fn index(&mut self, placed: Placed) -> Record {
         let Placed { record, segment: number, row, .. } = placed;
         let (stream, index, stream_state) = (record.header().stream, record.index(), record.stream_state());
-        let bytes = record.bytes().len() as u64;
+        let (bytes, counted) = (record.bytes().len() as u64, row.counted);
         // It may take the place of another copy, such as one that was beyond the tip.
         self.invalidate_live_bytes(stream, record.header().indexes());
         let log = self.streams.get_or_default(stream);
@@ -220,18 +220,20 @@ impl Catalog {
             draft.rows.push(row);
             (draft.last, extent.last) = (*stream_state, index);
             extent.bytes += bytes;
-            log.extent_map.extend(stream_state, bytes);
+            extent.counted += counted;
+            log.extent_map.extend(stream_state, bytes, counted);
         } else {
             let extent = ExtentId { segment: number, number: segment.extents.len() };
             let table = ExtentTable::Draft(Arc::new(Draft { rows: vec![row], last: *stream_state }));
             let (first, is_bundle) = (record.first_index(), record.is_bundle());
-            segment.extents.push(Extent { stream, first, last: index, is_bundle, bytes, table });
+            segment.extents.push(Extent { stream, first, last: index, is_bundle, bytes, counted, table });
             let piece = Piece {
                 first,
                 last: index,
                 extent,
                 bound: Bound::new(stream_state),
                 bytes,
+                counted,
                 is_estimate: false,
             };
             if is_bundle {
@@ -253,7 +255,8 @@ impl Catalog {
             let rows =
                 &draft.rows[(piece.first - extent.first) as usize..=(piece.last - extent.first) as usize];
             let bytes = rows.iter().map(|row| u64::from(row.location.body_bytes)).sum();
-            extent_map.insert(Piece { bytes, is_estimate: false, ..piece.clone() });
+            let counted = rows.iter().map(|row| row.counted).sum();
+            extent_map.insert(Piece { bytes, counted, is_estimate: false, ..piece.clone() });
         }
     }
 
@@ -269,12 +272,14 @@ impl Catalog {
         segment.index_bytes = Some(index_bytes);
         segment.extents = directory.extents();
         for (number, listing) in directory.listings.iter().enumerate() {
-            let Extent { stream, first, last, bytes, is_bundle, .. } = segment.extents[number];
+            let Extent { stream, first, last, bytes, counted, is_bundle, .. } = segment.extents[number];
             let extent = ExtentId { segment: id.number, number };
             segment.record_entries(stream, &listing.last);
             let bound = Bound::new(&listing.last);
-            let (log, piece) =
-                (self.stream(stream), Piece { first, last, extent, bound, bytes, is_estimate: false });
+            let (log, piece) = (
+                self.stream(stream),
+                Piece { first, last, extent, bound, bytes, counted, is_estimate: false },
+            );
             if is_bundle {
                 log.remember_bundled(&piece);
             }
@@ -291,15 +296,15 @@ impl Catalog {
             ..Segment::rolled(id, file_bytes, directory.rolled_ms)
         };
         for (number, listing) in directory.listings.iter().enumerate() {
-            let &PackListing { stream, first, last, ref stream_state, bytes, table } = listing;
-            let (bytes, table) = (u64::from(bytes), ExtentTable::Packed(table));
-            pack.extents.push(Extent { stream, first, last, is_bundle: false, bytes, table });
+            let &PackListing { stream, first, last, ref stream_state, size, table } = listing;
+            let (bytes, counted, table) = (u64::from(size.bytes), size.counted, ExtentTable::Packed(table));
+            pack.extents.push(Extent { stream, first, last, is_bundle: false, bytes, counted, table });
             pack.record_entries(stream, stream_state);
             let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(stream_state));
             self.insert_in_turn(
                 &pack,
                 stream,
-                Piece { first, last, extent, bound, bytes, is_estimate: false },
+                Piece { first, last, extent, bound, bytes, counted, is_estimate: false },
             );
         }
         pack.compression = Some((file_bytes, pack.extents.iter().map(|extent| extent.bytes).sum()));
@@ -310,9 +315,9 @@ impl Catalog {
     pub fn load_scanned(&mut self, segment: Segment) {
         for (number, extent) in segment.extents.iter().enumerate() {
             let ExtentTable::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
-            let (&Extent { first, last, bytes, .. }, bound) = (extent, Bound::new(&draft.last));
+            let (&Extent { first, last, bytes, counted, .. }, bound) = (extent, Bound::new(&draft.last));
             let id = ExtentId { segment: segment.id.number, number };
-            let whole = Piece { first, last, extent: id, bound, bytes, is_estimate: false };
+            let whole = Piece { first, last, extent: id, bound, bytes, counted, is_estimate: false };
             self.insert_in_turn(&segment, extent.stream, whole);
         }
         self.segments.insert(segment.id.number, segment);

@@ -11,6 +11,7 @@ use sennit_wire::{
 };
 use smallvec::SmallVec;
 
+use crate::CountedBytes;
 use crate::ranges::RangeSet;
 
 /// Names an extent.
@@ -29,6 +30,8 @@ pub struct Piece {
     pub bound: Bound,
     /// The size of its records.
     pub bytes: u64,
+    /// Nothing in an estimate, since retention must never count more than there is.
+    pub counted: CountedBytes,
     /// It was carved from a larger piece, and took a share of that one's size by its number of records.
     pub is_estimate: bool,
 }
@@ -39,7 +42,7 @@ impl Piece {
         self.last != self.bound.position.index
     }
 
-    /// What its records are sure to take. Retention must never count more than there is.
+    /// What its records are sure to take.
     pub fn min_bytes(&self) -> u64 {
         if self.is_estimate { 0 } else { self.bytes }
     }
@@ -49,7 +52,8 @@ impl Piece {
         let bytes =
             u128::from(self.bytes) * u128::from(last - first + 1) / u128::from(self.last - self.first + 1);
         let is_estimate = self.is_estimate || (first, last) != (self.first, self.last);
-        Self { first, last, bytes: bytes as u64, is_estimate, ..self.clone() }
+        let counted = if is_estimate { CountedBytes::default() } else { self.counted };
+        Self { first, last, bytes: bytes as u64, counted, is_estimate, ..self.clone() }
     }
 }
 
@@ -65,26 +69,15 @@ pub struct Bound {
     wall_ms: u64,
     peak: TimePeak,
     fence: Epoch,
-    counted_bytes: u64,
 }
 
 impl Bound {
     pub fn new(stream_state: &StreamState) -> Self {
-        let StreamState {
-            position,
-            clock,
-            closed,
-            ref deps,
-            entries,
-            newest_entry,
-            wall_ms,
-            peak,
-            fence,
-            counted_bytes,
-        } = *stream_state;
+        let StreamState { position, clock, closed, ref deps, entries, newest_entry, wall_ms, peak, fence } =
+            *stream_state;
         let origins = deps.iter().last().map_or(0, |(origin, _)| origin.0 + 1);
         let deps = (0..origins).map(|origin| deps[Origin(origin)]).collect();
-        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence, counted_bytes }
+        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
     }
 
     pub fn generation(&self) -> Generation {
@@ -92,23 +85,10 @@ impl Bound {
     }
 
     pub fn stream_state(&self) -> StreamState {
-        let Self {
-            position, clock, closed, entries, newest_entry, wall_ms, peak, fence, counted_bytes, ..
-        } = *self;
+        let Self { position, clock, closed, entries, newest_entry, wall_ms, peak, fence, .. } = *self;
         let mut deps = EpochVector::default();
         self.deps.iter().zip(0..).for_each(|(epoch, origin)| deps[Origin(origin)] = *epoch);
-        StreamState {
-            position,
-            clock,
-            closed,
-            deps,
-            entries,
-            newest_entry,
-            wall_ms,
-            peak,
-            fence,
-            counted_bytes,
-        }
+        StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
     }
 }
 
@@ -119,7 +99,7 @@ pub struct ExtentMap {
     /// The records that they cover.
     held: RangeSet,
     bytes: u64,
-    min_bytes: u64,
+    counted: CountedBytes,
 }
 
 impl ExtentMap {
@@ -136,8 +116,8 @@ impl ExtentMap {
         self.bytes
     }
 
-    pub fn min_bytes(&self) -> u64 {
-        self.min_bytes
+    pub fn counted(&self) -> CountedBytes {
+        self.counted
     }
 
     pub fn last(&self) -> Index {
@@ -180,12 +160,12 @@ impl ExtentMap {
         self.carve(piece.first..=piece.last);
         self.held.insert(piece.first..=piece.last);
         self.bytes += piece.bytes;
-        self.min_bytes += piece.min_bytes();
+        self.counted += piece.counted;
         self.pieces.insert(self.slot(piece.first), piece);
     }
 
     /// Lengthens the piece that ends just before this record.
-    pub fn extend(&mut self, stream_state: &StreamState, bytes: u64) {
+    pub fn extend(&mut self, stream_state: &StreamState, bytes: u64, counted: CountedBytes) {
         let index = stream_state.position.index;
         self.carve(index..=index);
         let slot = self.slot(index - 1);
@@ -193,7 +173,10 @@ impl ExtentMap {
         self.pieces[slot].bytes += bytes;
         self.held.insert(index..=index);
         self.bytes += bytes;
-        self.min_bytes += if self.pieces[slot].is_estimate { 0 } else { bytes };
+        if !self.pieces[slot].is_estimate {
+            self.pieces[slot].counted += counted;
+            self.counted += counted;
+        }
     }
 
     /// Makes a gap.
@@ -204,7 +187,7 @@ impl ExtentMap {
         while self.pieces.get(slot).is_some_and(|piece| piece.first <= last) {
             let piece = self.pieces.remove(slot).expect("it was just looked at");
             self.bytes -= piece.bytes;
-            self.min_bytes -= piece.min_bytes();
+            self.counted -= piece.counted;
             let before = (piece.first < first).then(|| piece.part(piece.first, first - 1));
             let after = (piece.last > last).then(|| piece.part(last + 1, piece.last));
             for part in before.into_iter().chain(after) {

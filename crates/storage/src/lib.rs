@@ -24,6 +24,7 @@ mod admission_cache;
 mod archive;
 mod cache;
 mod catalog;
+mod counted;
 mod disk;
 mod error;
 mod extent_map;
@@ -50,6 +51,7 @@ pub use archive::{
     Marker, MemoryBucket, NAMES_PER_PAGE, Object, Publication, RegionFolder, Standing, Swept, Unlisted,
     Upload, Verified, claim, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
+pub use counted::CountedBytes;
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
 pub use error::{Failure, OpenError};
 pub use format::describe as describe_format;

@@ -43,9 +43,6 @@ pub struct StreamState {
     pub peak: TimePeak,
     /// The newest epoch that its region has opened for a [raise](crate::Raise), or zero.
     pub fence: Epoch,
-    /// What the records before this one count for towards `retain_bytes`: their size, without the further copies that
-    /// atomic and keyed appends make of an entry. It is zero until the stream has had such a copy, and counts from there.
-    pub counted_bytes: u64,
 }
 
 impl StreamState {
@@ -63,9 +60,6 @@ const WALL_BITS: u32 = 42;
 
 /// For the same reason, this bit of the count of entries says that a fence follows the other fields.
 const HAS_FENCE: u64 = 1 << 62;
-
-/// And this one says that `counted_bytes` comes last. No record from before format 7 has it.
-const HAS_COUNTED_BYTES: u64 = 1 << 61;
 
 /// A time, rounded up by at most 35 minutes so that it fits in 22 bits. It also says which records' times are known to be
 /// bounded by their successors':
@@ -123,27 +117,12 @@ impl Wire for StreamState {
 
     #[inline]
     fn encode(&self, out: &mut Encoder) {
-        let Self {
-            position,
-            clock,
-            closed,
-            deps,
-            entries,
-            newest_entry,
-            wall_ms,
-            peak,
-            fence,
-            counted_bytes,
-        } = *self;
+        let Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence } = *self;
         let entries = if fence > Epoch(0) { entries | HAS_FENCE } else { entries };
-        let entries = if counted_bytes > 0 { entries | HAS_COUNTED_BYTES } else { entries };
         let wall_ms = u64::from(peak.0) << WALL_BITS | wall_ms;
         encoded::StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms }.encode(out);
         if fence > Epoch(0) {
             fence.encode(out);
-        }
-        if counted_bytes > 0 {
-            counted_bytes.encode(out);
         }
     }
 
@@ -153,18 +132,16 @@ impl Wire for StreamState {
             Wire::decode(input)?;
         let (wall_ms, peak) = (wall_ms % (1 << WALL_BITS), TimePeak((wall_ms >> WALL_BITS) as u32));
         let fence = if entries & HAS_FENCE == 0 { Epoch(0) } else { Wire::decode(input)? };
-        let counted_bytes = if entries & HAS_COUNTED_BYTES == 0 { 0 } else { Wire::decode(input)? };
         Ok(Self {
             position,
             clock,
             closed,
             deps,
-            entries: entries & !(HAS_FENCE | HAS_COUNTED_BYTES),
+            entries: entries & !HAS_FENCE,
             newest_entry,
             wall_ms,
             peak,
             fence,
-            counted_bytes,
         })
     }
 }

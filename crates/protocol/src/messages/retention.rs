@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_storage::{HeldRange, Trim};
+use sennit_storage::{CountedBytes, HeldRange, Trim};
 use sennit_wire::{
     Cutoffs, Damage, Epoch, EpochVector, Generation, Index, Origin, Position, Stamp, TopicId, Wire,
 };
@@ -113,7 +113,7 @@ pub(crate) struct Sizes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub(crate) struct SizeAfter {
     pub stamp: Stamp,
-    pub bytes: u64,
+    pub bytes: CountedBytes,
 }
 
 /// The horizons of the topics that have a retention of their own.

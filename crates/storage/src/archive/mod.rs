@@ -49,6 +49,7 @@ pub use self::standing::{Expectation, Standing, Swept};
 pub use self::writer::{
     MAX_OBJECT_BYTES, Publication, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
+use crate::counted::ListedSize;
 use crate::format::pack::Section;
 use crate::{RangeSet, Trim};
 
@@ -102,7 +103,7 @@ pub struct Object {
     pub first: Index,
     pub end: StreamState,
     /// The size of its records and of all before them in the archive.
-    total_bytes: u64,
+    total: ListedSize<u64>,
     directory: Section,
 }
 
@@ -193,8 +194,8 @@ impl Archive {
     }
 
     /// The size of all the records that it has ever been given.
-    pub fn total_bytes(&self) -> u64 {
-        self.roots.last().map_or(0, |newest| newest.total_bytes)
+    fn total(&self) -> ListedSize<u64> {
+        self.roots.last().map(Object::total).unwrap_or_default()
     }
 
     /// Whether the object was [uploaded](upload) on top of this very archive.
@@ -272,8 +273,8 @@ impl Object {
         self.end.position.index
     }
 
-    pub(crate) fn total_bytes(&self) -> u64 {
-        self.total_bytes
+    pub(crate) fn total(&self) -> ListedSize<u64> {
+        self.total
     }
 }
 

@@ -14,6 +14,7 @@ use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
 use super::partial::{PartialAnswer, is_partial};
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
 use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, records_named, sortable};
+use crate::counted::ListedSize;
 use crate::format::pack::Section;
 use crate::query::page_through;
 use crate::ranges::RangeSet;
@@ -393,8 +394,8 @@ impl ArchiveReader {
     }
 
     /// No less than the size of the archive's records up to this one. More can only make retention keep more.
-    pub(super) fn total_bytes_through(&self, bucket: &dyn Bucket, last: Index) -> io::Result<u64> {
-        Ok(self.find(bucket, last)?.path.last().map_or(self.archive.total_bytes(), Object::total_bytes))
+    pub(super) fn total_through(&self, bucket: &dyn Bucket, last: Index) -> io::Result<ListedSize<u64>> {
+        Ok(self.find(bucket, last)?.path.last().map_or(self.archive.total(), Object::total))
     }
 
     fn directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<Arc<ObjectDirectory>> {

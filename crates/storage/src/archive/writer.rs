@@ -13,6 +13,7 @@ use super::{
     ArchiveReader, Bucket, Expectation, Marker, NewestEntries, Object, ObjectDirectory, RegionFolder,
     Standing, Upload, children_among, sortable,
 };
+use crate::counted::{CountedBytes, ListedSize};
 use crate::format::pack::PackOutput;
 
 /// An object ends with the record that takes it to this size. Its uploader holds it in memory three times over.
@@ -67,18 +68,21 @@ pub fn upload(
         open_reservations: last.open_reservations.clone(),
         is_replacement: first <= archive.index(),
     };
-    let (earlier, total_bytes) = if directory.is_replacement {
+    let (earlier, total) = if directory.is_replacement {
         let (passed, cut_into) = reader.objects_before(bucket, first)?;
         directory.earlier = passed.iter().copied().chain(cut_into).collect();
-        (Some(passed), reader.total_bytes_through(bucket, last.stream_state.position.index)?)
+        (Some(passed), reader.total_through(bucket, last.stream_state.position.index)?)
     } else {
         directory.newest = archive.newest.clone();
         directory.newest.0.extend(added.0.clone());
         // A bundle that repeats records counts as nothing. That can only make retention keep more.
         let mut next = first;
         let is_new = |it: &&Record| std::mem::replace(&mut next, it.index() + 1) <= it.first_index();
-        let bytes: u64 = records.iter().filter(is_new).map(|it| it.bytes().len() as u64).sum();
-        (None, archive.total_bytes() + bytes)
+        let add = |total: ListedSize<u64>, record: &Record| ListedSize {
+            bytes: total.bytes + record.bytes().len() as u64,
+            counted: total.counted + CountedBytes::of(record),
+        };
+        (None, records.iter().filter(is_new).fold(archive.total(), add))
     };
     let children = children_among(earlier.as_ref().unwrap_or(&archive.roots));
     let object = Object {
@@ -86,7 +90,7 @@ pub fn upload(
         id,
         first,
         end: last.stream_state,
-        total_bytes,
+        total,
         directory: output.put(&directory.to_bytes()),
     };
     let trailer = checksummed(object.to_bytes());

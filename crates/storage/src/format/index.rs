@@ -30,6 +30,7 @@ use super::item::HEADER_BYTES;
 use super::names::SegmentId;
 use super::pack::Section;
 use super::{MAX_NUMBER, blob};
+use crate::counted::{CountedBytes, ListedSize};
 use crate::disk::{Disk, is_full};
 
 /// An index can always be made again from its segment, and one of another version is.
@@ -67,12 +68,13 @@ pub struct OutlinedChunk {
 #[derive(Clone, Debug)]
 pub struct Row {
     pub location: Location,
+    pub counted: CountedBytes,
     outline: Arc<[ChunkOutline]>,
 }
 
 impl Row {
     pub fn new(location: Location, record: &Record) -> Self {
-        Self { location, outline: record.shared_outline() }
+        Self { location, counted: CountedBytes::of(record), outline: record.shared_outline() }
     }
 
     /// Each chunk and its offset in the segment.
@@ -116,6 +118,7 @@ pub struct Extent {
     pub is_bundle: bool,
     /// The size of its records.
     pub bytes: u64,
+    pub counted: CountedBytes,
     pub table: ExtentTable,
 }
 
@@ -200,8 +203,7 @@ pub struct Listing {
     first: Index,
     pub last: StreamState,
     is_bundle: bool,
-    /// The size of its records.
-    bytes: u32,
+    size: ListedSize<u32>,
     table: TableAt,
 }
 
@@ -223,12 +225,13 @@ impl IndexDirectory {
     }
 
     pub fn extents(&self) -> Vec<Extent> {
-        let extent = |&Listing { stream, first, last, is_bundle, bytes, table }: &Listing| Extent {
+        let extent = |&Listing { stream, first, last, is_bundle, size, table }: &Listing| Extent {
             stream,
             first,
             last: last.position.index,
             is_bundle,
-            bytes: bytes.into(),
+            bytes: size.bytes.into(),
+            counted: size.counted,
             table: ExtentTable::Filed(table),
         };
         self.listings.iter().map(extent).collect()
@@ -260,13 +263,13 @@ impl IndexDirectory {
                 unreachable!("an index is written only once")
             };
             let table = put_table(&mut tables, &draft.rows);
-            let Extent { stream, first, is_bundle, bytes, .. } = *extent;
+            let Extent { stream, first, is_bundle, bytes, counted, .. } = *extent;
             Listing {
                 stream,
                 first,
                 last: draft.last,
                 is_bundle,
-                bytes: u32::try_from(bytes).unwrap_or(u32::MAX),
+                size: ListedSize { bytes: u32::try_from(bytes).unwrap_or(u32::MAX), counted },
                 table,
             }
         });

@@ -19,6 +19,7 @@ use crate::archive::{
     Archive, ArchiveReader, BucketDone, BucketJob, Expectation, Lost, Marker, Object, ObjectCache,
     Publication, RegionFolder, Standing, Unlisted, Upload, Verified,
 };
+use crate::counted::ListedSize;
 use crate::job::read::ReadSnapshot;
 use crate::ranges::RangeSet;
 use crate::{Answer, Found, Options, Query, Ticket, TrimLimit};
@@ -458,13 +459,16 @@ impl Store {
         objects.sort_by_key(|object| object.last());
         objects.dedup_by_key(|object| object.last());
         // Nobody asks for the size of the first part, but only for what follows it.
-        let mut before = (self.trim(stream).index(), objects.first().map_or(0, |it| it.total_bytes()));
+        let mut before =
+            (self.trim(stream).index(), objects.first().map(|it| it.total()).unwrap_or_default());
         let part = |object: &Object| {
             // A replacement's total may be higher than a later object's.
-            let (last, total_bytes) = before;
-            before = (object.last(), object.total_bytes().max(total_bytes));
-            let bytes = before.1 - total_bytes;
-            HeldRange { first: last + 1, last: object.last(), bytes, end: object.end }
+            let (last, total) = before;
+            let bytes = object.total().bytes.saturating_sub(total.bytes);
+            let counted = object.total().counted - total.counted;
+            before =
+                (object.last(), ListedSize { bytes: total.bytes + bytes, counted: total.counted + counted });
+            HeldRange { first: last + 1, last: object.last(), bytes, counted, end: object.end }
         };
         objects.into_iter().map(part).collect()
     }

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use sennit_wire::{Index, Stream, StreamState, Wire};
 
 use super::Store;
+use crate::CountedBytes;
 use crate::extent_map::Piece;
 use crate::format::item::MetaRecord;
 
@@ -20,6 +21,8 @@ pub struct HeldRange {
     pub first: Index,
     pub last: Index,
     pub bytes: u64,
+    /// What they are sure to count for towards `retain_bytes`. [`Store::held_ranges`] does not work it out.
+    pub counted: CountedBytes,
     /// The stream as of the last record, or as of a later one if the range [is cut short](Self::is_cut_short).
     pub end: StreamState,
 }
@@ -48,6 +51,7 @@ impl From<&Piece> for HeldRange {
             first: piece.first,
             last: piece.last,
             bytes: piece.min_bytes(),
+            counted: piece.counted,
             end: piece.bound.stream_state(),
         }
     }
@@ -69,7 +73,7 @@ impl Store {
             let bytes =
                 if is_one { history.bytes() } else { history.overlapping(range).map(|it| it.bytes).sum() };
             let end = history.piece_at(last).expect("the record is held").bound.stream_state();
-            HeldRange { first, last, bytes, end }
+            HeldRange { first, last, bytes, counted: CountedBytes::default(), end }
         })
     }
 

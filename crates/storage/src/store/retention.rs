@@ -19,7 +19,7 @@ use crate::job::background::{BackgroundJob, Deletion, WholeTrims};
 use crate::job::trim_scan::TrimScan;
 use crate::tail::Placed;
 use crate::trim::MAX_REPEATED_SHARDS;
-use crate::{Lsn, Trim};
+use crate::{CountedBytes, Lsn, Trim};
 
 /// Bounds the time that one trim scan or one measurement takes from the protocol's thread.
 const MAX_PIECES: usize = 4096;
@@ -71,8 +71,8 @@ pub struct TrimLimit {
 pub struct SizeSample {
     pub clock: Stamp,
     pub deps: EpochVector,
-    /// The stream has at least this much from the record on, [counting each entry once](StreamState::counted_bytes).
-    pub bytes: u64,
+    /// The stream has at least this much from the record on.
+    pub bytes: CountedBytes,
 }
 
 impl Retention {
@@ -170,24 +170,15 @@ impl Store {
             merged.take_while(|piece| piece.end.clock <= through)
         };
         let mut newer_bytes = match log.tip.stream_state.clock <= through && after == 0 {
-            true => log.extent_map.min_bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
-            false => pieces().map(|piece| piece.bytes).sum(),
+            true => log.extent_map.counted() + elsewhere.iter().map(|it| it.counted).sum(),
+            false => pieces().map(|piece| piece.counted).sum(),
         };
-        let counted_at_tip = log.tip.stream_state.counted_bytes;
-        let before_count = pieces().take_while(|piece| counted_at_tip > 0 && piece.end.counted_bytes == 0);
-        let mut bytes_before_count: u64 = before_count.map(|piece| piece.bytes).sum();
         let sample = |piece: HeldRange| {
-            let StreamState { clock, deps, counted_bytes, .. } = piece.end;
-            bytes_before_count = bytes_before_count.saturating_sub(piece.bytes);
-            newer_bytes -= piece.bytes;
+            let StreamState { clock, deps, .. } = piece.end;
+            newer_bytes -= piece.counted;
             // Counting a lone record lets it go even if it is larger than all that is to be kept.
-            let own_bytes = if piece.first == piece.last { piece.bytes } else { 0 };
-            let without_copies = match (counted_at_tip, counted_bytes) {
-                (0, _) => u64::MAX,
-                (_, 0) => counted_at_tip.saturating_add(own_bytes + bytes_before_count),
-                _ => counted_at_tip.saturating_sub(counted_bytes),
-            };
-            let bytes = without_copies.min(newer_bytes + own_bytes);
+            let bytes =
+                newer_bytes + if piece.first == piece.last { piece.counted } else { CountedBytes::default() };
             (!piece.is_cut_short()).then_some(SizeSample { clock, deps, bytes })
         };
         // What retention has passed may stay for the sake of some topic, and would crowd out the samples that matter.

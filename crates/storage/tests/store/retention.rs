@@ -180,9 +180,9 @@ fn largest_sample(rig: &Rig, records: &[Record]) -> u64 {
     for sample in &samples {
         let later = records.iter().filter(|record| record.stream_state().clock >= sample.clock);
         let bytes = later.map(|record| record.bytes().len() as u64).sum();
-        assert!(sample.bytes <= bytes, "{sample:?} counts more than {bytes}");
+        assert!(sample.bytes.largest() <= bytes, "{sample:?} counts more than {bytes}");
     }
-    samples.iter().map(|sample| sample.bytes).max().unwrap()
+    samples.iter().map(|sample| sample.bytes.largest()).max().unwrap()
 }
 
 #[test]

@@ -80,6 +80,55 @@ fn retain_bytes_counts_an_atomic_or_keyed_entry_once() {
     }
 }
 
+/// Appends an entry to each of these sets of shards in each round, and trims the `queues`. Returns how many entries the
+/// other shards have left. `retain_bytes` has room for 100.
+fn kept_beside_queues(rounds: usize, entries: &[&[u32]], queues: &[u32]) -> usize {
+    let mut shape = Shape { trims_shards: true, ..Shape::of(&[3], 4, 8) };
+    shape.storage.retain_bytes = Some(800_000);
+    shape.storage.compact_after = Some(Duration::ZERO);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let read = |world: &mut World, shards: &[u32]| {
+        let reader = world.read(session, shards, Start::Oldest, Until::End);
+        world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+        reader
+    };
+    for round in 1..=rounds {
+        for shards in entries {
+            let append = world.append_sized(session, shards, 8000);
+            world.await_append(append).unwrap();
+        }
+        if round % 4 == 0 {
+            let reader = read(&mut world, queues);
+            let sets = queues.iter().map(|shard| ShardSet::from(*shard)).collect();
+            world.trim(session, sets, world.reading(reader).bookmark.clone().unwrap());
+            world.run_for(SECOND / 4);
+        }
+    }
+    world.run_for(2 * SECOND);
+    let reader = read(&mut world, &Vec::from_iter((0..8).filter(|shard| !queues.contains(shard))));
+    world.reading(reader).delivered.len()
+}
+
+/// BUG-3094.
+#[test]
+fn retain_bytes_counts_an_atomic_entry_whichever_of_its_copies_is_left() {
+    for queues in [[0, 1], [0, 4], [1, 4]] {
+        let kept = kept_beside_queues(200, &[&[0, 1, 4]], &queues);
+        assert!((70..150).contains(&kept), "{kept} are kept beside {queues:?}");
+    }
+}
+
+/// BUG-3094.
+#[test]
+fn retain_bytes_counts_an_atomic_entry_once_beside_trimmed_queues() {
+    let (plain, atomic): (&[&[u32]], &[&[u32]]) =
+        (&[&[0, 1, 2], &[4], &[5], &[6]], &[&[0, 1, 2], &[5, 6], &[6, 7]]);
+    for entries in [plain, atomic] {
+        assert_eq!(kept_beside_queues(48, entries, &[4, 5, 6, 7]), 48);
+    }
+}
+
 /// BUG-3100.
 #[test]
 fn no_age_is_counted_while_a_region_is_paused() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use sennit_storage::{Archive, HeldRange, Store};
+use sennit_storage::{Archive, CountedBytes, HeldRange, Store};
 use sennit_wire::{Index, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
@@ -52,7 +52,13 @@ fn holding(
     let mut ranges: Vec<_> = ctx.store.held_ranges(stream).map(|range| (range, state(&range))).collect();
 
     let tip = *ctx.store.tip(stream);
-    let beyond_tip = |last| HeldRange { first: tip.position.index + 1, last, bytes: 0, end: tip };
+    let beyond_tip = |last| HeldRange {
+        first: tip.position.index + 1,
+        last,
+        bytes: 0,
+        counted: CountedBytes::default(),
+        end: tip,
+    };
     if replica.serves_reads() {
         match ranges.last_mut().filter(|(range, _)| range.last == tip.position.index) {
             Some((_, state)) => *state = RangeState::Growing,

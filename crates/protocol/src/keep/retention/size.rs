@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use sennit_storage::{Answer, HeldRange, SizeSample, Store, Ticket};
+use sennit_storage::{Answer, CountedBytes, HeldRange, SizeSample, Store, Ticket};
 use sennit_wire::{Epoch, EpochVector, Generation, Index, Lane, Origin, Stamp, Stream};
 
 use crate::context::{NodeContext, RangeMap};
@@ -41,12 +41,12 @@ impl Sizes {
         sizes
     }
 
-    fn bytes_from(&self, place: &OrderPlace) -> u64 {
+    fn bytes_from(&self, place: &OrderPlace) -> CountedBytes {
         let next = self
             .streams
             .iter()
             .filter_map(|(origin, sizes)| sizes.get(sizes.partition_point(|it| it.stamp < place[*origin])));
-        next.fold(0, |sum, size| sum.saturating_add(size.bytes))
+        next.map(|size| size.bytes).sum()
     }
 }
 
@@ -116,12 +116,16 @@ pub(crate) fn measure(store: &Store, stream: Stream, range: RangeInclusive<Index
         // Records differ in size, so a part of an extent counts as nothing. That can only make the lane keep more.
         let is_whole = (first, last) == (piece.first, piece.last);
         // Nor does what retention has passed, which some topic may keep here. The detail is wanted after it.
-        let bytes =
-            if is_whole && piece.end.clock >= store.cutoffs(stream).default { piece.bytes } else { 0 };
+        let counts = is_whole && piece.end.clock >= store.cutoffs(stream).default;
+        let (bytes, counted) = if counts { (piece.bytes, piece.counted) } else { Default::default() };
         match parts.last_mut().filter(|part| (part.bytes + bytes) * SIZE_PARTS_PER_DOUBLING <= earlier_bytes)
         {
-            Some(part) => (part.last, part.bytes, part.end) = (last, part.bytes + bytes, piece.end),
-            None => parts.push(HeldRange { first, last, bytes, end: piece.end }),
+            Some(part) => {
+                (part.last, part.end) = (last, piece.end);
+                part.bytes += bytes;
+                part.counted += counted;
+            }
+            None => parts.push(HeldRange { first, last, bytes, counted, end: piece.end }),
         }
         earlier_bytes += bytes;
     }
@@ -158,7 +162,7 @@ impl SizeHorizon {
         let (here, epoch_lane) = (ctx.setup.origin, ctx.setup.layout.epoch_lane());
         let lanes = &self.lanes;
         let is_droppable = |place: &OrderPlace| {
-            lanes.values().fold(0u64, |sum, sizes| sum.saturating_add(sizes.bytes_from(place)))
+            lanes.values().map(|sizes| sizes.bytes_from(place)).sum::<CountedBytes>().largest()
                 >= retain_bytes
         };
         if !is_droppable(&self.place) {

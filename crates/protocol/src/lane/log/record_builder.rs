@@ -109,8 +109,6 @@ pub(crate) struct RecordBuilder {
     steps: AtomicEncoder,
     steps_bytes: usize,
     bookkeeping_bytes: usize,
-    /// The size of the draft's payloads that another shard counts towards `retain_bytes`.
-    copied_bytes: usize,
     /// Whether the draft has entries that were stamped under the present dependencies.
     has_entries: bool,
     /// Records that the pipeline has yet to take.
@@ -146,7 +144,6 @@ impl RecordBuilder {
             steps: AtomicEncoder::default(),
             steps_bytes: 0,
             bookkeeping_bytes: 0,
-            copied_bytes: 0,
             has_entries: false,
             finished: VecDeque::new(),
         };
@@ -292,16 +289,12 @@ impl RecordBuilder {
         self.clock.raise_to(stamp);
         let lane_of = |shard: &Shard| layout.lane_of(*shard);
         let commit = CommitHeader::of(shards, data);
-        let first_whole = shards.iter().find(|shard| commit.is_none_or(|it| it.log != **shard));
         for &shard in shards.iter().filter(|shard| lane_of(shard) == self.stream.lane) {
             // A reader must learn which reservation an entry ends, even if the entry has only one shard.
             let atomic_header = (shards.len() > 1 || reservation != Stamp::ZERO)
                 .then(|| AtomicHeader { shards: shards.clone(), reservation });
             let payload =
                 commit.filter(|it| it.log == shard).map_or_else(|| data.clone(), CommitHeader::alone);
-            if first_whole.is_some_and(|first| *first != shard) {
-                self.copied_bytes += payload.len();
-            }
             self.chunks.add(shard, stamp, atomic_header, payload);
         }
         // One lane counts the entry: its coordinator, unless that is a key's lane and holds none of it.
@@ -443,9 +436,7 @@ impl RecordBuilder {
             self.log_commits(ctx);
         }
         if let Some(batch) = batch {
-            let before = self.changes.len();
             Change::Agreements(batch).encode(&mut self.changes);
-            self.copied_bytes += self.changes.len() - before;
         }
         self.steps.drain(|to, steps| self.actions.push(OnCommit::SendSteps(to, steps)));
         let open_reservations = self.agreements.oldest_reservations();
@@ -487,10 +478,6 @@ impl RecordBuilder {
         } else {
             Record::build_with_totals(header, &self.changes.take_bytes(), &mut self.chunks, total_of)
         };
-        let copied_bytes = std::mem::take(&mut self.copied_bytes);
-        if copied_bytes > 0 || self.stream_state.counted_bytes > 0 {
-            self.stream_state.counted_bytes += (record.bytes().len() - copied_bytes) as u64;
-        }
         self.finished.push_back((record, std::mem::take(&mut self.actions)));
         (self.bookkeeping_bytes, self.steps_bytes, self.has_entries) = (0, 0, false);
     }

@@ -29,6 +29,7 @@ pub use self::block::Block;
 pub use self::section::{PackOutput, Section};
 pub use self::writer::PackWriter;
 use super::{MAX_NUMBER, blob};
+use crate::counted::ListedSize;
 
 /// A pointer is a blob that holds the directory's section, padded to this size.
 pub const POINTER_BYTES: usize = 40;
@@ -56,7 +57,7 @@ pub struct PackListing {
     /// The last row's.
     pub stream_state: StreamState,
     /// The size of the rows, as records.
-    pub bytes: u32,
+    pub size: ListedSize<u32>,
     pub table: Section,
 }
 

@@ -11,6 +11,7 @@ use super::section::PackOutput;
 use super::{
     Block, MAX_EXTENT_BLOCKS, POINTER_BYTES, PackDirectory, PackListing, PackTable, PackedShard, Section,
 };
+use crate::counted::{CountedBytes, ListedSize};
 use crate::format::{BLOCK_BYTES, blob};
 
 /// A read of any of a block's rows parses the headers of all.
@@ -28,7 +29,7 @@ pub struct PackWriter {
     listings: Vec<PackListing>,
     /// The extent in hand: its records, its finished blocks and their shards, and the rows of its next block.
     held: Option<(Record, RangeInclusive<Index>)>,
-    held_bytes: usize,
+    held_size: ListedSize<u32>,
     table: PackTable,
     shards: BTreeMap<Shard, PackedShard>,
     rows: Vec<Record>,
@@ -50,7 +51,7 @@ impl PackWriter {
             out: PackOutput { offset: 0, bytes: vec![0; POINTER_BYTES] },
             listings: Vec::new(),
             held: None,
-            held_bytes: 0,
+            held_size: ListedSize::default(),
             table: PackTable::default(),
             shards: BTreeMap::new(),
             rows: Vec::new(),
@@ -79,7 +80,10 @@ impl PackWriter {
             *so_far.start()
         });
         self.held = Some((row.clone(), first..=*held.end()));
-        self.held_bytes += bytes_within(&row, held);
+        // A bundle's other records are listed in another extent, and must not count twice.
+        let (from, beyond) = (size_from(&row, *held.start()), size_from(&row, held.end() + 1));
+        self.held_size.bytes += from.bytes.saturating_sub(beyond.bytes);
+        self.held_size.counted += from.counted - beyond.counted;
         self.rows_bytes += row.bytes().len();
         self.rows.push(row);
     }
@@ -130,7 +134,7 @@ impl PackWriter {
             first: *held.start(),
             last: *held.end(),
             stream_state: *last.stream_state(),
-            bytes: mem::take(&mut self.held_bytes) as u32,
+            size: mem::take(&mut self.held_size),
             table: self.out.put(&mem::take(&mut self.table).to_bytes()),
         });
     }
@@ -161,10 +165,13 @@ impl PackWriter {
     }
 }
 
-/// The size of these records of a row. A bundle's others are listed in another extent, and must not count twice.
-fn bytes_within(row: &Record, held: RangeInclusive<Index>) -> usize {
-    let bytes_from = |index| if index > row.index() { 0 } else { row.entries_from(index).bytes().len() };
-    bytes_from(*held.start()).saturating_sub(bytes_from(held.end() + 1))
+/// The size of a row's records from `index` on.
+fn size_from(row: &Record, index: Index) -> ListedSize<u32> {
+    if index > row.index() {
+        return ListedSize::default();
+    }
+    let rest = row.entries_from(index);
+    ListedSize { bytes: rest.bytes().len() as u32, counted: CountedBytes::of(&rest) }
 }
 
 fn pointer(directory: Section) -> Vec<u8> {

@@ -1,0 +1,151 @@
+//! What records count for towards `retain_bytes`, which counts each entry once.
+//!
+//! An atomic entry is stored on each of its shards, and perhaps in its coordinator's decision. Those copies are in
+//! different lanes, and a trim can erase any of them, so no lane can tell whether its own is the one to count. Records
+//! are therefore measured in several tallies, each of which counts another copy:
+//!
+//! | Tally | Of each atomic entry, it counts |
+//! |---|---|
+//! | First | The copy on its first shard |
+//! | Middle | An equal share of each copy between those, or of all if there is none between |
+//! | Last | The copy on its last shard |
+//! | Decision | The one in a record's changes. The store cannot look inside those, so no other tally counts any changes. |
+//!
+//! Summed over a region, no tally counts an entry twice, or one that has no copy left. So the largest sum is never too
+//! high. And each stored byte is in some tally, so the disks hold no more than that sum for each copy that an entry has.
+
+use std::iter::Sum;
+use std::ops::{Add, AddAssign, Sub, SubAssign};
+
+use sennit_wire::{ChunkEntry, CommitHeader, Decoder, Encoder, Malformed, Record, Schema, Shard, Wire};
+
+const TALLIES: usize = 4;
+
+/// Set in a stored size if tallies follow it. No file from before format 7 has it.
+const HAS_TALLIES: u64 = 1 << 62;
+
+/// What some records are sure to count for, in each tally. Its arithmetic saturates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CountedBytes([u64; TALLIES]);
+
+impl CountedBytes {
+    pub(crate) fn of(record: &Record) -> Self {
+        let changes = if record.is_bundle() { 0 } else { record.changes().len() as u64 };
+        let mut counted = Self::in_each(record.bytes().len() as u64) - Self([changes, changes, changes, 0]);
+        for chunk in record.chunks() {
+            for entry in chunk.entries().map_while(Result::ok) {
+                if let Some(atomic) = &entry.atomic {
+                    counted -= Self::elsewhere(chunk.shard, &atomic.shards, &entry);
+                }
+            }
+        }
+        counted
+    }
+
+    /// How much of the entry each tally counts in other copies than the one on `shard`.
+    fn elsewhere(shard: Shard, shards: &[Shard], entry: &ChunkEntry) -> Self {
+        // A group's log has only the header of a commit.
+        let log = CommitHeader::of(shards, entry.data).map(|commit| commit.log);
+        let others = shards.iter().filter(|it| Some(**it) != log);
+        let before = others.clone().filter(|it| **it < shard).count() as u64;
+        let after = others.filter(|it| **it > shard).count() as u64;
+        let (bytes, copies) = (entry.data.len() as u64, before + 1 + after);
+        let middle = match copies {
+            1 | 2 => bytes / copies,
+            _ if before > 0 && after > 0 => bytes / (copies - 2),
+            _ => 0,
+        };
+        let at_end = |beyond| if beyond == 0 { bytes } else { 0 };
+        Self::in_each(bytes) - Self([at_end(before), middle, at_end(after), 0])
+    }
+
+    fn in_each(bytes: u64) -> Self {
+        Self([bytes; TALLIES])
+    }
+
+    /// Only the sum over all of a region's streams may be compared with `retain_bytes` in this way.
+    pub fn largest(self) -> u64 {
+        self.0.into_iter().fold(0, u64::max)
+    }
+}
+
+impl Add for CountedBytes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(std::array::from_fn(|tally| self.0[tally].saturating_add(other.0[tally])))
+    }
+}
+
+impl Sub for CountedBytes {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(std::array::from_fn(|tally| self.0[tally].saturating_sub(other.0[tally])))
+    }
+}
+
+impl AddAssign for CountedBytes {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl SubAssign for CountedBytes {
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}
+
+impl Sum for CountedBytes {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), Add::add)
+    }
+}
+
+impl Wire for CountedBytes {
+    fn encode(&self, out: &mut Encoder) {
+        self.0.iter().for_each(|bytes| bytes.encode(out));
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let mut counted = Self::default();
+        for bytes in &mut counted.0 {
+            *bytes = Wire::decode(input)?;
+        }
+        Ok(counted)
+    }
+}
+
+/// The size of some records, as an index, a pack or an object lists it. Those cannot gain a field, so this is encoded as
+/// the number that they have always had, with a flag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ListedSize<N> {
+    pub bytes: N,
+    pub counted: CountedBytes,
+}
+
+impl<N: Wire + Copy + Into<u64> + TryFrom<u64>> Wire for ListedSize<N> {
+    fn describe(schema: &mut Schema) {
+        N::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        let bytes: u64 = self.bytes.into();
+        let uncounted = CountedBytes::in_each(bytes) - self.counted;
+        if uncounted.largest() == 0 {
+            bytes.encode(out)
+        } else {
+            (bytes | HAS_TALLIES, uncounted).encode(out)
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let number = u64::decode(input)?;
+        let uncounted =
+            if number & HAS_TALLIES == 0 { CountedBytes::default() } else { Wire::decode(input)? };
+        let bytes = number & !HAS_TALLIES;
+        let counted = CountedBytes::in_each(bytes) - uncounted;
+        Ok(Self { bytes: N::try_from(bytes).map_err(|_| Malformed("a size is too large"))?, counted })
+    }
+}
