@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 use std::ops::Range;
-use std::sync::Once;
+use std::sync::{LazyLock, Once};
 use std::time::Duration;
 
 use sennit_wire::Time;
@@ -24,6 +24,9 @@ macro_rules! trace {
         }
     };
 }
+
+/// With `SENNIT_SIM_TRACE` set, any script prints its trace.
+static IS_PRINTING: LazyLock<bool> = LazyLock::new(|| std::env::var_os("SENNIT_SIM_TRACE").is_some());
 
 thread_local! {
     static TRANSCRIPT: RefCell<Transcript> = RefCell::default();
@@ -79,13 +82,18 @@ pub fn set_time(now: Time) {
 
 pub fn is_tracing() -> bool {
     let (since, until) = TRACED_NS.get();
-    TRACING.get() && (since..until).contains(&NOW.get().0)
+    *IS_PRINTING || TRACING.get() && (since..until).contains(&NOW.get().0)
 }
 
 pub fn write_line(words: fmt::Arguments) {
     let microseconds = NOW.get().0 / 1000;
     let line = format!("{:3}.{:06} {words}\n", microseconds / 1_000_000, microseconds % 1_000_000);
-    TRANSCRIPT.with_borrow_mut(|transcript| transcript.trace.push_str(&line));
+    if *IS_PRINTING {
+        print!("{line}");
+    }
+    if TRACING.get() {
+        TRANSCRIPT.with_borrow_mut(|transcript| transcript.trace.push_str(&line));
+    }
 }
 
 /// The marks that were reached since the last call. Faults are aimed by these alone, and never by what is logged.
