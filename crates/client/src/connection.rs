@@ -14,6 +14,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustls::CertificateError;
 use rustls::crypto::{CryptoProvider, ring};
@@ -26,12 +27,13 @@ use sennit_wire::{
     Origin, Outage, Rejection, Response, TlsFault, VersionRange, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::ConnectError;
 use crate::machine::Received;
 use crate::shared::{ConnectionFailure, Shared};
+use crate::{ConnectError, detour};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
@@ -77,6 +79,27 @@ pub struct Dialer {
     pub resolver: Resolver,
 }
 
+/// How a node is reached.
+#[derive(Clone)]
+pub struct Way {
+    pub node: NodeInfo,
+    /// The node that carries the connection, if that takes a [`detour`].
+    pub relay: Option<NodeInfo>,
+}
+
+impl Way {
+    fn direct(node: &NodeInfo) -> Self {
+        Self { node: node.clone(), relay: None }
+    }
+}
+
+/// A connection that its node has welcomed.
+pub struct Greeted {
+    pub way: Way,
+    socket: Socket,
+    version: u32,
+}
+
 /// Trusts the cluster's own authority, and no other.
 pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
     let build = || -> Result<_, Box<dyn std::error::Error>> {
@@ -99,9 +122,31 @@ pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
 }
 
 pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, mut node: NodeInfo) {
-    let (mut wait, mut rejected_since) = (FIRST_REDIAL, None);
+    let (mut wait, mut dial_at, mut rejected_since) = (FIRST_REDIAL, None, None);
+    let find_detour = |node| Box::pin(detour::find(&shared, &dialer, node));
+    let mut detour = find_detour(node.id);
     loop {
-        let failure = connect_anywhere(&shared, &dialer, &mut node).await;
+        let direct = async {
+            OptionFuture::from(dial_at.map(sleep_until)).await;
+            open_directly(&shared, &dialer, &mut node).await
+        };
+        let opened = tokio::select! {
+            biased;
+            opened = direct => opened,
+            greeted = &mut detour => Ok(greeted),
+        };
+        let Err(failure) = match opened {
+            Ok(greeted) => {
+                detour = find_detour(node.id);
+                let is_detour = greeted.way.relay.is_some();
+                tokio::select! {
+                    biased;
+                    failure = converse(&shared, &dialer, greeted) => failure,
+                    () = detour::await_heal(&shared, &dialer, &mut node), if is_detour => Err(ConnectionFailure::Closed),
+                }
+            }
+            Err(failure) => Err(failure),
+        };
         tracing::debug!(node = node.name, %failure, "no connection");
         let was_connected = was_accepted(&shared, node.id);
         let rejection = failure.rejection().filter(|it| *it != Outage::Rejected(Rejection::Crowded));
@@ -123,26 +168,28 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, mut node: NodeIn
         });
         connecting.into_iter().for_each(Waker::wake);
         wait = if was_connected { FIRST_REDIAL } else { LONGEST_REDIAL.min(wait * 2) };
-        sleep(wait.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+        dial_at = Some(Instant::now() + wait.mul_f64(0.5 + fastrand::f64() / 2.0));
     }
 }
 
 /// Tries the address that last worked, since the cluster file may know a better way to a node than the region does.
 /// Then it tries the one that the region gives, and keeps that in `node` if it works.
-async fn connect_anywhere(shared: &Shared, dialer: &Arc<Dialer>, node: &mut NodeInfo) -> ConnectionFailure {
-    let Err(failure) = connect(shared, dialer, node).await;
-    if was_accepted(shared, node.id) || failure.is_from_callee() {
-        return failure;
-    }
+pub async fn open_directly(
+    shared: &Shared,
+    dialer: &Dialer,
+    node: &mut NodeInfo,
+) -> Result<Greeted, ConnectionFailure> {
+    let failure = match dialer.open(Way::direct(node)).await {
+        Err(failure) if !failure.is_from_callee() => failure,
+        answered => return answered,
+    };
     let announced = shared.state.lock().machine.node(node.id).clone();
     if (dialer.address_of(&announced), &announced.name) == (dialer.address_of(node), &node.name) {
-        return failure;
+        return Err(failure);
     }
-    let Err(failure) = connect(shared, dialer, &announced).await;
-    if was_accepted(shared, node.id) {
-        *node = announced;
-    }
-    failure
+    let greeted = dialer.open(Way::direct(&announced)).await?;
+    *node = announced;
+    Ok(greeted)
 }
 
 /// Whether the attempt that has just ended was welcomed. The machine has yet to hear of its end.
@@ -155,8 +202,22 @@ impl Dialer {
         self.dial.get(&node.name).unwrap_or(&node.address)
     }
 
-    async fn call(&self, node: &NodeInfo) -> Result<Socket, ConnectionFailure> {
-        dial(&self.resolver, self.address_of(node), &node.name, self.tls.as_ref()).await
+    pub async fn open(&self, way: Way) -> Result<Greeted, ConnectionFailure> {
+        let mut socket = self.call(&way).await?;
+        let hello = self.hello(way.node.id, Caller::Client { token: self.token.clone() });
+        let version = await_welcome(&mut socket, hello).await?;
+        Ok(Greeted { way, socket, version })
+    }
+
+    async fn call(&self, Way { node, relay }: &Way) -> Result<Socket, ConnectionFailure> {
+        let first = relay.as_ref().unwrap_or(node);
+        let mut socket = dial(&self.resolver, self.address_of(first), &first.name, self.tls.as_ref()).await?;
+        if relay.is_none() {
+            return Ok(socket);
+        }
+        let hello = self.hello(first.id, Caller::Tunnel { token: self.token.clone(), to: node.id });
+        await_welcome(&mut socket, hello).await?;
+        secure(socket.into_tcp(), &node.name, self.tls.as_ref()).await
     }
 
     fn hello(&self, callee: NodeId, caller: Caller) -> Hello {
@@ -165,13 +226,12 @@ impl Dialer {
     }
 
     /// Opens one more connection for the stream that was given `ticket`.
-    async fn join(self: Arc<Self>, node: NodeInfo, ticket: JoinTicket) -> Option<Socket> {
-        let hello = self.hello(node.id, Caller::JoiningClient { token: self.token.clone(), ticket });
-        timeout(SILENCE, self.call(&node).await.ok()?.join(hello)).await.ok()?
+    async fn join(self: Arc<Self>, way: Way, ticket: JoinTicket) -> Option<Socket> {
+        let hello = self.hello(way.node.id, Caller::JoiningClient { token: self.token.clone(), ticket });
+        timeout(SILENCE, self.call(&way).await.ok()?.join(hello)).await.ok()?
     }
 }
 
-/// With TLS, succeeds only if the other side has the authority's certificate for `name`.
 async fn dial(
     resolver: &Resolver,
     address: &str,
@@ -179,6 +239,11 @@ async fn dial(
     tls: Option<&TlsConnector>,
 ) -> Result<Socket, ConnectionFailure> {
     let tcp = timeout(DIAL_TIMEOUT, resolver.connect(address)).await.or(Err(ConnectionFailure::Silent))??;
+    secure(tcp, name, tls).await
+}
+
+/// With TLS, succeeds only if the other side has the authority's certificate for `name`.
+async fn secure(tcp: TcpStream, name: &str, tls: Option<&TlsConnector>) -> Result<Socket, ConnectionFailure> {
     let tls = tls.map(|tls| ServerName::try_from(name.to_owned()).map(|name| (tls, name))).transpose();
     let tls = tls.map_err(|error| ConnectionFailure::Untrusted(TlsFault::OtherName, error.to_string()))?;
     let socket = timeout(SILENCE, Socket::call(tcp, tls)).await.or(Err(ConnectionFailure::Silent))?;
@@ -241,20 +306,22 @@ async fn greet(socket: &mut Socket, hello: Hello) -> Result<Greeting, Connection
     }
 }
 
-async fn connect(
+/// Returns the protocol version that the node has chosen.
+async fn await_welcome(socket: &mut Socket, hello: Hello) -> Result<u32, ConnectionFailure> {
+    match timeout(SILENCE, greet(socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
+        Greeting::Welcome(version) if VersionRange::CLIENT.contains(version) => Ok(version),
+        _ => Err(Malformed("it chose no protocol version that was offered").into()),
+    }
+}
+
+async fn converse(
     shared: &Shared,
     dialer: &Arc<Dialer>,
-    node: &NodeInfo,
+    Greeted { way, socket, version }: Greeted,
 ) -> Result<Infallible, ConnectionFailure> {
-    let mut socket = dialer.call(node).await?;
-    let hello = dialer.hello(node.id, Caller::Client { token: dialer.token.clone() });
-    let version =
-        match timeout(SILENCE, greet(&mut socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
-            Greeting::Welcome(version) if VersionRange::CLIENT.contains(version) => version,
-            _ => return Err(Malformed("it chose no protocol version that was offered").into()),
-        };
+    let node = &way.node;
     let stream = SharedStream(Mutex::new(StripedStream::new(socket)));
-    let join = |ticket| dialer.clone().join(node.clone(), ticket);
+    let join = |ticket| dialer.clone().join(way.clone(), ticket);
     let heard = AtomicBool::new(true);
     let watch = async {
         loop {

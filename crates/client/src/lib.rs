@@ -33,6 +33,7 @@
 
 mod client;
 mod connection;
+mod detour;
 mod discovery;
 mod driver;
 mod error;

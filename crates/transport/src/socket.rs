@@ -102,6 +102,17 @@ impl Socket {
         matches!(Greeting::from_bytes(greeting.into()), Ok(Greeting::Welcome(_))).then_some(self)
     }
 
+    /// Leaves TLS, for a tunnel. Neither side may have anything on its way.
+    pub fn into_tcp(self) -> TcpStream {
+        match self.transport {
+            Transport::Plain(tcp) => tcp,
+            Transport::Tls(stream) => match *stream {
+                TlsStream::Client(stream) => stream.into_inner().0.tcp,
+                TlsStream::Server(stream) => stream.into_inner().0.tcp,
+            },
+        }
+    }
+
     /// Whether part of a TLS record has arrived. None of it can be read until the rest has.
     pub(super) fn is_mid_record(&self) -> bool {
         matches!(&self.transport, Transport::Tls(stream) if !stream.get_ref().0.records.is_at_boundary())

@@ -42,6 +42,9 @@ pub enum Caller {
     /// One process of a node, which opens a link.
     #[wire(tag = 5)]
     Node(NodeId, BootId),
+    /// A client that cannot reach the node `to`. After the welcome both sides leave TLS, and the callee passes all bytes on.
+    #[wire(tag = 6)]
+    Tunnel { token: Option<String>, to: NodeId },
 }
 
 /// 128 random bits that name a stream at its callee, and that only its caller was told.
@@ -116,6 +119,9 @@ pub enum Rejection {
     #[error("another process is running under the caller's name")]
     #[wire(tag = 8)]
     Twin,
+    #[error("the node that was asked for a tunnel cannot reach its other end")]
+    #[wire(tag = 9)]
+    NoTunnel,
 }
 
 /// Why a client and a node cannot agree on TLS.

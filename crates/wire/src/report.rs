@@ -22,6 +22,8 @@ pub struct Report {
     /// For each node that turns this one away for its version: its region, and the version that it speaks.
     pub other_versions: Vec<(Origin, u32)>,
     pub twins: Vec<TwinReport>,
+    /// The nodes of its region that it does not hear, or hears only by a detour.
+    pub unheard: Vec<NodeId>,
     /// The region's settings, as this node has learned them.
     pub settings: RegionSettings,
     pub routes: Routes,

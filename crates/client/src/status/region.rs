@@ -444,8 +444,7 @@ impl<'a> RegionReports<'a> {
         }
         let is_running = |node: &&NodeId| self.report(**node).is_some() && self.has_joined(**node);
         let mut joined = self.reports().filter(|report| self.has_joined(report.node));
-        if let Some((report, unheard)) =
-            joined.find_map(|it| Some((it, it.history.unheard.iter().find(is_running)?)))
+        if let Some((report, unheard)) = joined.find_map(|it| Some((it, it.unheard.iter().find(is_running)?)))
         {
             problems.push(format!(
                 "{} does not hear from {}",

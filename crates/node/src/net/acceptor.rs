@@ -18,10 +18,12 @@ use sennit_wire::{
 };
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use super::calling::inquire;
+use super::tunnel::{Tunnel, dial_neighbour};
 use crate::security::{tls, tokens};
 use crate::shared::Shared;
 use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
@@ -60,6 +62,7 @@ enum Identity {
         arrivals: mpsc::Sender<AddedConnection>,
         permit: Box<dyn Send>,
     },
+    Tunnel(Tunnel),
 }
 
 enum Verdict {
@@ -166,6 +169,7 @@ impl Acceptor {
             Identity::Joining { arrivals, permit } => {
                 arrivals.try_send(AddedConnection { socket: connection.into_socket(), permit }).ok();
             }
+            Identity::Tunnel(tunnel) => _ = spawn_local(tunnel.carry(connection.into_socket().into_tcp())),
         }
         Ok(())
     }
@@ -231,6 +235,17 @@ impl Acceptor {
                 let holder = Holder { principal: authorization.principal(), abort };
                 let permit = self.client_permits.try_acquire_connection(&holder).ok_or(Rejection::Crowded)?;
                 Ok(Verdict::Serve(Identity::Client { authorization, holder, eviction, permit }))
+            }
+            Caller::Tunnel { ref token, to } => {
+                let authorization = authorize(token)?;
+                check_callee()?;
+                let (abort, eviction) = AbortHandle::new_pair();
+                let holder = Holder { principal: authorization.principal(), abort };
+                let acquire =
+                    || self.client_permits.try_acquire_connection(&holder).ok_or(Rejection::Crowded);
+                let permits = [acquire()?, acquire()?];
+                let callee = dial_neighbour(shared, to).await.ok_or(Rejection::NoTunnel)?;
+                Ok(Verdict::Serve(Identity::Tunnel(Tunnel { callee, eviction, permits })))
             }
             // The cluster file need not list it: a node that was added later is not in this copy.
             Caller::Node(node, boot_id) if is_node(node) => {

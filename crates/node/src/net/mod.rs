@@ -5,4 +5,5 @@ pub mod calling;
 pub mod client;
 pub mod coalescing;
 pub mod listener;
+mod tunnel;
 pub mod worker;

@@ -18,7 +18,7 @@ use sennit_transport::outbox::send_one;
 use sennit_transport::receiver::FrameReceiver;
 use sennit_transport::{Socket, StripedStream};
 use sennit_wire::{Caller, Greeting, JoinTicket, MAX_HELLO_BYTES, NodeId, Rejection, Wire};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
@@ -43,6 +43,8 @@ struct Dialler {
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
     may_send_early: Cell<bool>,
     rejected: Cell<bool>,
+    /// Whether the present connection has brought an ack.
+    is_acked: watch::Sender<bool>,
     /// Ends the attempts that are under way, because one has won.
     won: Notify,
     /// No more are made before this, while the winner waits for its greeting.
@@ -60,11 +62,13 @@ pub async fn keep_up(link: Rc<Link>) {
         attempts: Cell::new(0),
         may_send_early: Cell::new(true),
         rejected: Cell::new(false),
+        is_acked: watch::Sender::new(false),
         won: Notify::new(),
         resumes: Cell::new(Instant::now()),
         setup: Cell::default(),
         last_logged: RefCell::default(),
     });
+    spawn_local(dialler.clone().report_blockage());
     let mut dialled = Instant::now();
     loop {
         link.drop_stale_messages();
@@ -94,6 +98,22 @@ async fn join(shared: Arc<Shared>, to: NodeId, ticket: JoinTicket) -> Option<Soc
 }
 
 impl Dialler {
+    /// The receiver notices a silent control channel by itself, but cannot tell whether another has anything to bring.
+    async fn report_blockage(self: Rc<Self>) {
+        let (link, mut is_acked) = (&self.link, self.is_acked.subscribe());
+        while link.channel != Channel::Control && !self.is_remote.get() {
+            is_acked.wait_for(|it| !it).await.ok();
+            let mut patience = LINK_SILENCE_TIMEOUT;
+            while timeout(patience, is_acked.wait_for(|it| *it)).await.is_err()
+                && link.is_wanted()
+                && !self.is_remote.get()
+            {
+                link.worker.shared.inbox.send(Input::Link(link.to, LinkEvent::Blocked));
+                patience = DIAL_INTERVAL;
+            }
+        }
+    }
+
     fn spawn_attempt(self: &Rc<Self>) {
         if self.attempts.get() < MAX_ATTEMPTS {
             self.attempts.set(self.attempts.get() + 1);
@@ -247,6 +267,7 @@ impl Dialler {
                 }
                 never = self.detect_stall(active, moved), if !is_quiet => match never {},
             };
+            self.is_acked.send_if_modified(|it| !std::mem::replace(it, true));
             let queue_bytes = self.link.queued_bytes() as u64 + active.backlog_bytes();
             metrics.record(
                 &connection.socket(),
@@ -315,6 +336,7 @@ impl Dialler {
     }
 
     fn handle_loss(&self, failure: &ConnectionError) {
+        self.is_acked.send_replace(false);
         self.link.dial_wanted.notify_one();
         if matches!(failure, ConnectionError::Closed) {
             self.report_down();

@@ -172,7 +172,11 @@ impl Link {
     }
 
     pub fn needs_connection(&self) -> bool {
-        !self.is_up() && self.state.borrow().wanted_until > Instant::now()
+        !self.is_up() && self.is_wanted()
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.state.borrow().wanted_until > Instant::now()
     }
 
     pub fn drop_stale_messages(&self) {

@@ -3,6 +3,7 @@
 mod client_panics;
 mod cluster_edits;
 mod config;
+mod detours;
 mod discovery;
 mod door;
 mod fairness;

@@ -12,6 +12,9 @@
 //! `b` asks only through a node that it hears, and `c` passes that on only if it hears `a`. So the path back works, even if
 //! links are cut in one direction, and nothing is sent on to a dead node.
 //!
+//! Only the control channel is never quiet. If another is cut alone, its sender's driver notices, and the sender tells the
+//! receiver, which then counts the link as silent.
+//!
 //! A detour can only delay, lose or reorder a message, as any link may. A node takes nothing by a detour unless it has asked
 //! for one, so a second process of a neighbour that it hears cannot reach it that way.
 
@@ -23,7 +26,8 @@ use super::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{Detour, DetourMessage, Message};
 use crate::timeouts::{
-    DETOUR_INTERVAL, DETOUR_LEASE, DETOUR_TRANSIT_TIMEOUT, LINK_SILENCE_TIMEOUT, OWN_PAUSE_THRESHOLD,
+    DETOUR_INTERVAL, DETOUR_LEASE, DETOUR_TRANSIT_TIMEOUT, INVENTORY_TIMEOUT, LINK_SILENCE_TIMEOUT,
+    OWN_PAUSE_THRESHOLD,
 };
 
 #[derive(Default)]
@@ -38,10 +42,24 @@ pub(crate) struct Detours {
 
 /// The link from one neighbour.
 struct Inbound {
+    /// When its control channel last brought a message, and since when it has had no silence.
     heard_at: Time,
+    heard_since: Time,
+    /// When it last said that its other channels do not get through.
+    blocked_at: Option<Time>,
     asked_at: Option<Time>,
     /// The last that brought one of its messages.
     relay: Option<Relay>,
+}
+
+impl Inbound {
+    fn is_silent(&self, now: Time) -> bool {
+        now - self.heard_at >= LINK_SILENCE_TIMEOUT
+    }
+
+    fn is_blocked(&self, now: Time) -> bool {
+        self.blocked_at.is_some_and(|at| now - at < LINK_SILENCE_TIMEOUT)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -58,16 +76,27 @@ impl Relay {
 
 impl Detours {
     pub fn record_heard(&mut self, now: Time, node: NodeId) {
-        self.inbound.entry(node).and_modify(|link| link.heard_at = now);
+        let Some(link) = self.inbound.get_mut(&node) else { return };
+        if link.is_silent(now) {
+            link.heard_since = now;
+        }
+        link.heard_at = now;
     }
 
     fn hears(&self, now: Time, node: NodeId) -> bool {
-        self.inbound.get(&node).is_some_and(|link| now - link.heard_at < LINK_SILENCE_TIMEOUT)
+        self.inbound.get(&node).is_some_and(|link| !link.is_silent(now) && !link.is_blocked(now))
     }
 
-    /// Whether the node is running, though only a detour shows it.
+    /// The neighbours whose direct links have been down for long enough that the controller and the operator should know.
+    pub fn lasting_cuts(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let has_lasted =
+            move |link: &Inbound| now - link.heard_at >= INVENTORY_TIMEOUT || link.is_blocked(now);
+        self.inbound.iter().filter(move |(_, link)| has_lasted(link)).map(|(node, _)| *node)
+    }
+
+    /// Whether the node is running, though the link to it or from it is cut.
     pub fn is_behind_cut(&self, now: Time, node: NodeId) -> bool {
-        !self.hears(now, node) && self.relay_from(now, node).is_some()
+        self.relay_to(now, node).is_some() || (!self.hears(now, node) && self.relay_from(now, node).is_some())
     }
 
     fn relay_from(&self, now: Time, node: NodeId) -> Option<NodeId> {
@@ -94,6 +123,8 @@ impl NodeContext {
         for node in &neighbours {
             let link = detours.inbound.entry(*node).or_insert(Inbound {
                 heard_at: now,
+                heard_since: now,
+                blocked_at: None,
                 asked_at: None,
                 relay: None,
             });
@@ -109,6 +140,15 @@ impl NodeContext {
             for relay in present.into_iter().chain(candidate) {
                 self.send(relay, self.detour(node, DetourMessage::Unheard));
             }
+        }
+    }
+
+    /// A node that has only just been heard again is not told, since its channels connect one after another.
+    pub fn report_blockage(&mut self, to: NodeId) {
+        let is_steady =
+            |link: &Inbound| !link.is_silent(self.now) && self.now - link.heard_since >= LINK_SILENCE_TIMEOUT;
+        if self.flow.detours.inbound.get(&to).is_some_and(is_steady) {
+            self.send(to, self.detour(to, DetourMessage::Blocked));
         }
     }
 
@@ -134,10 +174,14 @@ impl NodeContext {
                 self.send(detour.to, Message::Detour(detour));
             }
             return None;
-        } else if hop == from {
-            return None;
         }
         let link = self.flow.detours.inbound.get_mut(&from)?;
+        if hop == from {
+            if matches!(detour.body, DetourMessage::Blocked) {
+                link.blocked_at = Some(now);
+            }
+            return None;
+        }
         if !matches!(detour.body, DetourMessage::Unheard) {
             link.asked_at.filter(|at| now - *at < DETOUR_TRANSIT_TIMEOUT)?;
             link.relay = Some(Relay { node: hop, used_at: now });
@@ -147,11 +191,14 @@ impl NodeContext {
                 self.grant_detour(from, hop);
                 return None;
             }
-            DetourMessage::Hello => return None,
+            DetourMessage::Hello | DetourMessage::Blocked => return None,
             DetourMessage::Control(message) => Message::Control(message),
             DetourMessage::Lanes(parts) => Message::Lanes(parts),
             DetourMessage::Archive(message) => Message::Archive(message),
             DetourMessage::Settings(message) => Message::Settings(message),
+            DetourMessage::History(message) => Message::History(message),
+            DetourMessage::Shipping(message) => Message::Shipping(message),
+            DetourMessage::ShippingBatch(batch) => Message::ShippingBatch(batch),
         };
         Some((from, message))
     }

@@ -26,7 +26,9 @@ pub enum LinkEvent {
     Progress { channel: Channel, arrived_bytes: usize },
     /// This channel has begun afresh, to the node or from it. What was sent on it before may be lost.
     Reset(Channel),
-    /// The node closed or refused a connection, so its process is gone. Silence is not reported.
+    /// The data channel or the bulk channel is not getting through to the node. It is repeated for as long as that lasts.
+    Blocked,
+    /// The node closed or refused a connection, so its process is gone.
     Closed,
 }
 

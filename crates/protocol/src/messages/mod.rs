@@ -226,9 +226,7 @@ impl Message {
             Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
             Message::Detour(detour) => detour.body.channel(),
             Message::Shipping(message) => message.channel(),
-            Message::ShippingBatch(batch) => {
-                batch.items.first().map_or(Channel::Control, ShippingMessage::channel)
-            }
+            Message::ShippingBatch(batch) => batch.channel(),
             Message::Control(_) | Message::History(_) | Message::Archive(_) | Message::Settings(_) => {
                 Channel::Control
             }

@@ -74,6 +74,12 @@ pub struct Batch {
     pub items: Vec<ShippingMessage>,
 }
 
+impl Batch {
+    pub(super) fn channel(&self) -> Channel {
+        self.items.first().map_or(Channel::Control, ShippingMessage::channel)
+    }
+}
+
 /// A *session* is all the feeds from one node to another. Those of history have a second, so that they hold up no others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SessionKey {

@@ -34,7 +34,9 @@ impl Server {
                     self.ctx.flow.scheduler.handle_timing(now.time, from, message.timing);
                 }
                 self.ctx.flow.links.handle_message(now.time, from, &message);
-                self.ctx.flow.detours.record_heard(now.time, from);
+                if message.channel() == Channel::Control {
+                    self.ctx.flow.detours.record_heard(now.time, from);
+                }
                 if let Some(message) = message.open(self.ctx.region_uuid()) {
                     self.receive(from, message);
                 }
@@ -102,11 +104,11 @@ impl Server {
                 ctx.flow.links.handle_bulk_part(ctx.now, node);
                 ctx.known.regions.paths.handle_bulk(ctx.now, node);
             }
+            LinkEvent::Blocked => ctx.report_blockage(node),
+            // A firewall refuses connections as a dead process does.
+            LinkEvent::Closed if ctx.flow.detours.is_behind_cut(ctx.now, node) => {}
             LinkEvent::Closed => {
-                // A firewall refuses connections as a dead process does.
-                if !ctx.flow.detours.is_behind_cut(ctx.now, node) {
-                    self.controller.handle_down(node);
-                }
+                self.controller.handle_down(node);
                 ctx.known.regions.paths.handle_down(node);
                 self.mirrors.handle_down(node);
                 self.history.handle_down(ctx, node);

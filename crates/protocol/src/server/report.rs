@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use sennit_storage::Store;
-use sennit_wire::{DiskReport, Epoch, Index, Lane, PEER_VERSION, ReplicaReport, Report, Stream};
+use sennit_wire::{DiskReport, Epoch, Index, Lane, NodeId, PEER_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Lifecycle, Server, epoch_lane};
 use crate::context::{RangeMap, RemoteRegions};
@@ -17,6 +17,14 @@ use crate::timeouts::MAX_LAG_FOR_BALANCE;
 const MAX_BACKLOG_FOR_BALANCE_BYTES: u64 = 32 << 20;
 
 impl Server {
+    /// The nodes that this one does not hear, or hears only by a detour.
+    fn unheard(&self) -> Vec<NodeId> {
+        let ctx = &self.ctx;
+        let is_live = |node: &_| ctx.known.ranges.nodes.get(node).is_some_and(|it| ctx.now < it.down_at);
+        let cuts = Vec::from_iter(ctx.flow.detours.lasting_cuts(ctx.now));
+        ctx.map.present_nodes().filter(|node| !is_live(node) || cuts.contains(node)).collect()
+    }
+
     pub(super) fn health(&self) -> NodeHealth {
         let ctx = &self.ctx;
         let known = self.replicas.iter().filter(|it| {
@@ -25,7 +33,6 @@ impl Server {
                 || it.log().parts.is_receiving(ctx)
                 || it.log().prefetch_status(ctx).is_some()
         });
-        let is_heard = |node: &_| ctx.known.ranges.nodes.get(node).is_some_and(|it| ctx.now < it.down_at);
         NodeHealth {
             leaving: self.lifecycle != Lifecycle::Serving
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
@@ -36,7 +43,7 @@ impl Server {
             vitals: Vitals::default(),
             is_writing_state: ctx.health.state_writes.is_excused(ctx.now),
             bucket: self.archiver.access(ctx.now),
-            unheard: ctx.map.present_nodes().filter(|node| !is_heard(node)).collect(),
+            unheard: self.unheard(),
             is_behind: self.is_behind(),
             passing_ms: Vec::new(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),
@@ -149,6 +156,7 @@ impl Server {
             bucket: self.archiver.report(ctx, &self.replicas),
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
+            unheard: self.unheard(),
             history: self.history.report(ctx.now, &self.replicas),
             scheduler: ctx.flow.scheduler.report(&ctx.flow.interval),
             totals: ctx.totals.clone(),

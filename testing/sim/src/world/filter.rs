@@ -59,6 +59,11 @@ impl Envelope {
         Some(message.body())
     }
 
+    pub fn peer_channel(&self) -> Option<messages::Channel> {
+        let Message::Peer(message) = &self.message else { return None };
+        Some(message.channel())
+    }
+
     pub fn control(&self) -> Option<&ControlMessage> {
         let messages::Message::Control(message) = self.peer()? else { return None };
         Some(message)

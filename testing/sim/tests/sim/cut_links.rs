@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use sennit::{Start, Until};
+use sennit_protocol::{Channel, Input, LinkEvent};
 use sennit_sim::{Death, Fate, Party, Shape, World};
-use sennit_wire::{Lane, NodeId, Origin};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -99,6 +100,10 @@ fn a_detour_outlives_any_relay_and_ends_at_the_heal() {
         world.run_for(2 * SECOND);
         world.crash(relay);
         assert_serves(&mut world, 1, &format!("without n{relay}"));
+        // A failover may leave one end without heads, and the region would then serve with no detour.
+        for end in [0, 3].map(NodeId) {
+            assert_eq!(world.server(end).unwrap().report().history.unheard, [relay]);
+        }
         world.start(relay);
     }
     world.mend_all();
@@ -107,6 +112,52 @@ fn a_detour_outlives_any_relay_and_ends_at_the_heal() {
         world.count_messages(|it| matches!(it.peer(), Some(sennit_protocol::messages::Message::Detour(_))));
     assert_serves(&mut world, 1, "after the heal");
     assert_eq!(detours.count(), 0);
+}
+
+/// BUG-3121. Each end must count the other's copies, and may be the only one that can give it some.
+#[test]
+fn a_drain_ends_though_the_node_is_cut_from_another() {
+    for other in [0, 2, 3].map(NodeId) {
+        let (mut world, drained) = (cluster(4), NodeId(1));
+        assert_serves(&mut world, 1, "before the cut");
+        cut(&mut world, drained, other, true);
+        world.run_for(3 * SECOND);
+        assert!(world.status().to_string().contains("does not hear from"), "{}", world.status());
+        world.order(EAST, AdminCommand::Drain(drained));
+        world.run_for(10 * SECOND);
+        let history = world.server(drained).unwrap().report().history;
+        assert_eq!(
+            (history.needed_ranges, history.short_ranges),
+            (0, 0),
+            "cut from {other}:\n{}",
+            world.status()
+        );
+    }
+}
+
+/// BUG-3580. The driver reports a blocked channel, unless that is the control channel.
+#[test]
+fn a_region_serves_though_one_channel_of_a_link_is_cut() {
+    for channel in [Channel::Data, Channel::Control] {
+        let (mut world, from, to) = (cluster(6), NodeId(0), NodeId(3));
+        world.drop_messages(move |it| {
+            (it.from, it.to) == (Party::Node(from), Party::Node(to)) && it.peer_channel() == Some(channel)
+        });
+        let (session, mut appends) = (world.new_session(EAST), Vec::new());
+        for step in 0..40 {
+            if channel == Channel::Data {
+                world.give(from, Input::Link(to, LinkEvent::Blocked));
+            }
+            appends.push(world.append(session, &SHARDS));
+            world.run_for(SECOND / 8);
+            assert!(
+                step < 16 || world.acknowledged_stamp(appends[step - 16]).is_some(),
+                "{channel:?}, step {step}"
+            );
+        }
+        let report = world.server(to).unwrap().report();
+        assert_eq!((report.unheard, report.history.unheard), (vec![from], vec![]), "{channel:?}");
+    }
 }
 
 /// BUG-3122. Node 0 gathers the promises.
