@@ -1,13 +1,6 @@
 # BUG-3074: a trim hid records that it kept from Kafka's consumers
 
-2027-01-09. Severity: critical. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** Kafka's consumers cannot fetch a record if a later one in their region's order is already erased. That is so after a trim by another region's bookmark that release 0.5.0 made, and can be in a region that joined or was restored after a trim.
-It takes a partition that several regions wrote at once. A consumer's offset there is out of range.
-
-**How to avoid it.** Read such records with `sennit read --from oldest`.
+2027-01-09. Severity: critical. Status: fixed.
 
 **How it showed.** In an independent test of consumers, two regions wrote a partition in a split, and both were then trimmed by east's bookmark. That kept far's 100 records, yet no Kafka consumer in far got them.
 
@@ -18,9 +11,13 @@ and a page has one tombstone for each, which counts can use. A partition now beg
 
 A commit before a gap has no bookmark, so another region resumes it at its lowest offset. At first its bookmark covered the gap, and an independent test showed that a moved group then skipped records that its new region still had.
 
-Numbering the kept records backwards from the last trimmed one would need no hold, and would reach the remaining cases. But it changes offsets that producers were given.
+A trim of release 0.5.0 has no hold, nor has one that a new region took over. A restore keeps holds, unless it must fall back on an earlier file of cutoffs. Without one, nothing says where the erased entries lay among the kept ones.
+So they count as coming first, and the kept ones take the offsets just before `first`. Those are never lower than they were, so an old commit skips nothing.
+
+That is not done behind what the region's own retention has taken. Such records are about to expire, and their offsets would change at each step.
 
 **Cost.** Held entries take space until the entry before them goes: about a round trip's worth, or a split's. A trim takes a few more round trips, and a search for each shard in which it leaves gaps. It fails, and may be repeated, if counts are unavailable.
-A consumer beyond the oldest record is not told of a gap, since Kafka's protocol could only send it back to the beginning. Holds are in store format 7, so there are none until the upgrade is finalized.
+A consumer beyond the oldest record is not told of a gap, since Kafka's protocol could only send it back to the beginning. Holds are in store format 7.
+A record that 0.5.0 kept so has a higher offset than its producer was given.
 
-**Test.** `test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offsets`, `entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_had` and `entries_under_a_hold_are_hidden_at_once_and_erased_only_when_it_ends`.
+**Test.** `entries_that_are_kept_before_erased_ones_are_numbered_after_those`, `test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offsets`, `entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_had` and `entries_under_a_hold_are_hidden_at_once_and_erased_only_when_it_ends`.

@@ -32,6 +32,8 @@ pub struct Counting {
     pub erased: Stamp,
     /// No count is known below this one, since not even tombstones are left there.
     pub dropped: Stamp,
+    /// How much of `erased` is due to a cutoff of retention, and not to a trim.
+    pub expired: Stamp,
     /// Where the next page begins. None once the count is final.
     pub next: Option<Seek>,
     /// The watermark to read to, if no chunk comes first.

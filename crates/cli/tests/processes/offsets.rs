@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::collections::HashMap;
 
 use futures::future::join_all;
-use sennit::{Client, NewTopic, Offsets, ProducerId, RecordSequence, RichEntry, Run, Start, Until};
+use sennit::{
+    Client, NewTopic, Offsets, ProducerId, ReadError, RecordSequence, RichEntry, Run, Start, Until,
+};
 use sennit_lab::cluster::Fault;
 use sennit_wire::{Origin, Shard, Stamp};
 
@@ -148,6 +150,24 @@ async fn entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_
         }
     }
     assert!(gaps_seen > 0, "no trim left a gap");
+}
+
+/// BUG-3520.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bookmark_from_before_a_raise_has_had_nothing_of_the_new_shards() {
+    let rig = Rig::one_region(|_| {}).await;
+    let (client, session) = (rig.client(EAST), rig.client(EAST).session());
+    let topic = client.create_topic("orders", 1).await.unwrap();
+    session.append(topic.shard(0).unwrap(), "read").await.unwrap();
+    let bookmark = session.read([&topic], Start::End, Until::End).await.unwrap().bookmark();
+    for shard in client.resize_found_topic(&topic, 2).await.unwrap().shards() {
+        session.append(shard, "unread").await.unwrap();
+    }
+    let backlogs = session.count_after(&bookmark, [&topic]).await.unwrap();
+    assert_eq!(Vec::from_iter(backlogs.iter().map(|it| it.entries)), [1, 1]);
+    assert_eq!(session.offset_of_bookmark([&topic], &bookmark).await, Ok(1));
+    let other = client.create_topic("refunds", 1).await.unwrap();
+    assert_eq!(session.count_after(&bookmark, [&other]).await, Err(ReadError::OtherShards));
 }
 
 const RUN_ENTRIES: u32 = 5;

@@ -2,6 +2,9 @@
 //!
 //! Another region's bookmark covers no prefix of this region's order. A trim by it leaves **gaps**: offsets whose entries
 //! are trimmed, after some that are kept. Its [holds](super::holds) keep those countable.
+//!
+//! A trim of release 0.5.0 has no holds, nor has one that a new region took over. Nothing says where its entries lay among
+//! the kept ones, so they [count as coming first](Search::count_erased_first).
 
 use std::ops::Range;
 
@@ -29,6 +32,7 @@ impl Gaps {
         }
         let shards = [self.shard];
         let mut search = Search::new(&self.session, &shards).await?;
+        search.count_erased_first();
         let mut kept = search.at_end[0].entries;
         for (origin, _) in self.trimmed.iter().filter(|(origin, count)| self.passed[*origin] < *count) {
             kept[origin] = self.passed[origin];
@@ -69,7 +73,7 @@ impl Session {
     }
 
     async fn find_oldest(&self, search: &mut Search<'_>, shard: Shard) -> Result<u64, ReadError> {
-        let (place, offset) = search.first_after(|counted| counted.erased).await?;
+        let (place, offset) = search.first_numbered().await?;
         if !search.has_holds() {
             return Ok(offset);
         }

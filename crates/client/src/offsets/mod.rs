@@ -10,7 +10,8 @@ mod search;
 
 use futures::future::try_join_all;
 use sennit_wire::{
-    Bookmark, Epoch, EpochVector, Following, Origin, PerOrigin, RunOffset, Shard, ShardSet, Stamp, has_shard,
+    Bookmark, BookmarkPart, Epoch, EpochVector, Following, Origin, PerOrigin, RunOffset, Shard, ShardSet,
+    Stamp, difference, has_shard, union,
 };
 
 pub use self::gaps::Gaps;
@@ -140,8 +141,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         bookmark: &Bookmark,
     ) -> Result<u64, ReadError> {
-        let (shards, client) = (&self.listed_now(shards).await?, self.client());
-        let places = &client.places_in(bookmark, shards)?;
+        let ((shards, places), client) = (&self.places_now(bookmark, shards).await?, self.client());
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
             let wanted =
@@ -152,6 +152,7 @@ impl Session {
             {
                 return Ok(sum(&had));
             }
+            search.count_erased_first();
             Ok(total(&search.last_within(&entries_of(&had)).await?.1))
         })
         .await
@@ -194,8 +195,7 @@ impl Session {
         bookmark: &Bookmark,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Vec<Backlog>, ReadError> {
-        let (shards, client) = (&self.listed_now(shards).await?, self.client());
-        let places = &client.places_in(bookmark, shards)?;
+        let ((shards, places), client) = (&self.places_now(bookmark, shards).await?, self.client());
         despite_trims(|| async move {
             let Search { end, at_end, .. } = Search::new(self, shards).await?;
             backlogs(client, shards, &at_end, |row| places[row].lowest(&end)).await
@@ -217,6 +217,27 @@ impl Session {
         async move {
             let client = self.client();
             listed(client.with_present_counts(sets).await.map_err(|error| client.fail_read_for(error))?)
+        }
+    }
+
+    /// The present shards, and the bookmark's place on each. It has had nothing of those that a raise has since added to a whole topic.
+    fn places_now(
+        &self,
+        bookmark: &Bookmark,
+        sets: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> impl Future<Output = Result<(Vec<Shard>, Vec<Place>), ReadError>> {
+        let sets: Vec<ShardSet> = sets.into_iter().map(Into::into).collect();
+        let topics = union(sets.iter().filter_map(|set| match *set {
+            ShardSet::Topic { id, .. } if has_shard(&bookmark.shards, id.shard(0)) => Some(id.shard_range()),
+            _ => None,
+        }));
+        let unread =
+            BookmarkPart { shards: difference(&topics, &bookmark.shards), ..BookmarkPart::default() };
+        let widened = Bookmark::join([bookmark, &Bookmark::new(bookmark.cluster, unread)]);
+        async move {
+            let shards = self.listed_now(sets).await?;
+            let places = self.client().places_in(widened.as_ref().unwrap_or(bookmark), &shards)?;
+            Ok((shards, places))
         }
     }
 

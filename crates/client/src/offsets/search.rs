@@ -54,6 +54,8 @@ pub struct Search<'a> {
     start: StreamState,
     /// Places that do not cover this are taken to be before the goal, since to count there may read old records.
     floor: Place,
+    /// Every place that it tries covers this. See [`Self::count_erased_first`].
+    base: Place,
     /// Lost records that the search has met, and has taken to be before its goal.
     damage: Option<ReadError>,
     /// The places whose offsets it has asked for.
@@ -88,6 +90,7 @@ impl<'a> Search<'a> {
             lane,
             start,
             floor,
+            base: Place::default(),
             damage: None,
             offsets: Vec::new(),
         })
@@ -106,6 +109,34 @@ impl<'a> Search<'a> {
     /// Whether some entries may be trimmed, and yet be counted.
     pub fn has_holds(&self) -> bool {
         self.at_end.iter().any(|counted| counted.erased != counted.floor)
+    }
+
+    /// From now on a single shard's erased entries count as coming before all of its others. That numbers any entries that
+    /// are kept before an erased one, and changes no other's offset.
+    pub fn count_erased_first(&mut self) {
+        if let [only] = self.at_end[..] {
+            self.base = only.erased;
+            self.offsets.clear();
+        }
+    }
+
+    /// The first place from which a single shard's entries are numbered, with its offset. It then counts erased ones first.
+    ///
+    /// Entries before one that retention has taken get no numbers. They are about to expire, and would change theirs as it went on.
+    pub async fn first_numbered(&mut self) -> Result<(Place, u64), ReadError> {
+        let (mut place, mut offset) = self.first_after(|counted| counted.erased).await?;
+        let Counted { entries, erased, dropped, mut expired, .. } = self.at_end[0];
+        // A region that has dropped none of its own records lacks only those that were gone when it joined.
+        if self.start.position.index > 0 {
+            expired.merge(&dropped);
+        }
+        if entries.iter().count() > 1 && !expired.covers(&erased) {
+            place = self.find(&Goal::Covering(expired.into())).await?.at.lowest(&place);
+            place.merge(&erased.lowest(&self.end));
+            offset = sum(&self.client.count_at(self.shards, place).await?);
+        }
+        self.count_erased_first();
+        Ok((place, offset))
     }
 
     pub async fn first_offset(&mut self) -> Result<u64, ReadError> {
@@ -284,7 +315,9 @@ impl<'a> Search<'a> {
     }
 
     fn place(&self, record: &StreamState) -> Place {
-        place_of(record, self.client.origin()).lowest(&self.end)
+        let mut place = place_of(record, self.client.origin());
+        place.merge(&self.base);
+        place.lowest(&self.end)
     }
 
     async fn compare(&mut self, place: Place, goal: &Goal<'_>) -> Result<Ordering, ReadError> {

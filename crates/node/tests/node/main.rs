@@ -13,6 +13,7 @@ mod http;
 mod http_fields;
 mod links;
 mod moved_nodes;
+mod offsets;
 mod raw;
 mod rejections;
 mod relay;

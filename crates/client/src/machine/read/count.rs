@@ -24,10 +24,11 @@ pub struct Counted {
     pub entries: PerOrigin<u64>,
     /// There is no count, since an entry beyond the place is erased.
     pub is_unknown: PerOrigin<bool>,
-    /// These three are as in [`Counting`].
+    /// These four are as in [`Counting`].
     pub floor: PerOrigin<Stamp>,
     pub erased: PerOrigin<Stamp>,
     pub dropped: PerOrigin<Stamp>,
+    pub expired: PerOrigin<Stamp>,
     /// An entry that was stored before 0.5. If the lane knows of any beyond the place, this is one of those.
     pub uncounted: PerOrigin<Stamp>,
     /// If not, no such entry is left up to the place.
@@ -111,7 +112,7 @@ impl CountEntries {
     /// Returns the scan if it has more to read.
     fn conclude(&mut self, scan: Scan) -> Option<Scan> {
         let (counted, origin, counting) = (&mut self.counted[scan.row], scan.stream.origin, &scan.counting);
-        counted.floor[origin] = counting.floor;
+        (counted.floor[origin], counted.expired[origin]) = (counting.floor, counting.expired);
         (counted.erased[origin], counted.dropped[origin]) = (counting.erased, counting.dropped);
         counted.is_unknown[origin] = counting.at < counting.dropped;
         counted.may_have_uncounted |= counting.may_have_uncounted || counting.uncounted > Stamp::ZERO;

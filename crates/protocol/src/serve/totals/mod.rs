@@ -218,6 +218,7 @@ fn begin(
         floor,
         erased,
         dropped,
+        expired: cutoffs.of_retention(shard).min(erased),
         next,
         goal,
         total: total.entries,
