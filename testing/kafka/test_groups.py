@@ -275,6 +275,7 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4", "--tls")
     bootstrap, topic = cluster.bootstrap(), cluster.create_topic()
     grants = ["--read", f"{topic},_group.mine,_group.watched", "--append", "_group.mine"]
+    without_topic = cluster.run("token", "add", "bare", "--read", "_group.mine", "--append", "_group.mine")
     token = cluster.run("token", "add", "narrow", *grants)
 
     def security(token):
@@ -299,6 +300,10 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
         commit(token, "watched")
     with pytest.raises(KafkaException, match="GROUP_AUTHORIZATION_FAILED"):
         committed(bootstrap, "theirs", **security(token))
+    # BUG-3138: a commit of the same offset needed no grant for its topic.
+    commit(token, "mine")
+    with pytest.raises(KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
+        commit(without_topic, "mine")
     admin = AdminClient({"bootstrap.servers": bootstrap} | security(token))
     assert {group.group_id for group in admin.list_consumer_groups().result().valid} == {"mine", "watched"}
 

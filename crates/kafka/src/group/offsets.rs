@@ -16,8 +16,9 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, RequestHeader,
     TopicName,
 };
-use sennit::{Bookmark, Client, ReadError, Start, Until};
-use sennit_wire::{Wire, has_shard};
+use sennit::kafka_groups::topics_under;
+use sennit::{Bookmark, Client, ReadError, Start, TopicId, Until};
+use sennit_wire::{MAX_TOPIC_SHARDS, Wire, has_shard};
 
 use super::coordinator::unavailable;
 use super::filter::group_named_by;
@@ -27,7 +28,7 @@ use super::stored::{Commit, PartitionName, Version};
 use super::{code_of, coordinator_of};
 use crate::broker::Caller;
 use crate::failure::Failure;
-use crate::source::Source;
+use crate::source::{Source, is_merged};
 
 /// As Kafka's `offset.metadata.max.bytes`.
 const MAX_METADATA_BYTES: usize = 4096;
@@ -73,6 +74,9 @@ async fn store(
         request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
     let prepare = async |(topic, asked): (&TopicName, &OffsetCommitRequestPartition)| {
         let name = (topic.to_string(), asked.partition_index as u32);
+        if !may_read(caller, &name) {
+            return (name, Err(ResponseError::TopicAuthorizationFailed));
+        }
         let commit = match last_commit(&client, &coordinator.log, group, &name).await {
             Ok(last) => prepare(&client, &name, asked, last, is_filtered).await,
             Err(error) => Err(error),
@@ -91,6 +95,18 @@ async fn store(
         coordinator.commit(group, who, generation, commits).await?;
     }
     Ok(refusals)
+}
+
+/// A commit that is out of range, or is the same as the last, reads nothing, and so would meet no other check.
+/// It passes a partition that cannot exist, which is refused as such later.
+fn may_read(caller: &Caller, (name, index): &PartitionName) -> bool {
+    let granted = &caller.credentials.authorization.grants.read;
+    topics_under(name).into_iter().filter_map(|topic| TopicId::of(topic).ok()).all(|id| {
+        match is_merged(name) {
+            true => granted.contains_topic(id),
+            false => *index >= MAX_TOPIC_SHARDS || granted.contains(id.shard(*index)),
+        }
+    })
 }
 
 async fn prepare(
@@ -262,7 +278,7 @@ async fn offset_here(
         found => found?,
     };
     let Some(bookmark) = commit.decode_bookmark() else { return Ok(source.base) };
-    match client.session().offset_of_bookmark(source.sets(), &source.with_added_shards(bookmark)).await {
+    match client.session().offset_of_bookmark(source.sets(), &bookmark).await {
         Ok(offset) => Ok(source.base + offset),
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
         Err(error) => Err(for_groups(error.into())),

@@ -1,13 +1,16 @@
 //! A folder as a bucket. All of a region's nodes must see the same one, as on a network file system.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use sennit_storage::{Bucket, FileIdentity};
+
+/// Nodes may run as different users of one group. Nobody else may read their entries.
+const FOLDER_MODE: u32 = 0o770;
 
 /// What a crash leaves of a write has this after its name, and so is deleted along with its neighbours.
 const DRAFT_SUFFIX: &str = ".draft";
@@ -27,7 +30,7 @@ impl FolderBucket {
         let mut parents = vec![self.root.clone()];
         for name in folders.split('/') {
             let folder = parents[parents.len() - 1].join(name);
-            ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
+            ignoring(io::ErrorKind::AlreadyExists, DirBuilder::new().mode(FOLDER_MODE).create(&folder))?;
             parents.push(folder);
         }
         let draft = self.root.join(format!("{path}{DRAFT_SUFFIX}"));
@@ -94,4 +97,17 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 
 fn ignoring<T: Default>(kind: io::ErrorKind, result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == kind { Ok(T::default()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// BUG-3138.
+    #[test]
+    fn objects_are_in_folders_that_are_closed_to_other_users() {
+        let root = tempfile::tempdir().unwrap();
+        FolderBucket::new(root.path().into()).put("region/object", "entries".into()).unwrap();
+        assert_eq!(fs::metadata(root.path().join("region")).unwrap().mode() & 0o007, 0);
+    }
 }

@@ -4,10 +4,10 @@
 //! served from the store's own cache, so a second copy would cost CPU and gain nothing.
 
 use std::collections::VecDeque;
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -36,7 +36,7 @@ pub struct FileDisk {
 }
 
 impl FileDisk {
-    /// Creates the folder if need be, and locks it until the disk is dropped.
+    /// Creates the folder if need be, closes it to other users, and locks it until the disk is dropped.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -52,6 +52,14 @@ impl FileDisk {
                 format!("{} is in use by another node; stop it, or choose another folder", path.display()),
             ),
         })?;
+        // A folder that the operator made may be meant for its group too.
+        let allowed = if missing > 0 { !0o077 } else { !0o007 };
+        let mode = folder.metadata()?.permissions().mode();
+        if mode & allowed != mode
+            && let Err(error) = folder.set_permissions(Permissions::from_mode(mode & allowed))
+        {
+            tracing::warn!(%error, path = %path.display(), "any user can read the data folder; use `chmod o=`");
+        }
         let (readers, log_writers, other_writers) = Default::default();
         Ok(Self { read_errors: ReadErrors::default(), path, folder, readers, log_writers, other_writers })
     }

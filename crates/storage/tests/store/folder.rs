@@ -1,5 +1,8 @@
 //! Real files, and whose they are.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use sennit_storage::*;
 use sennit_wire::*;
 
@@ -26,6 +29,20 @@ fn a_real_folder_rolls_expires_and_recovers() {
     assert!((2..80).contains(&first));
     assert_eq!(rig.read(LOCAL, first), records(LOCAL, first..=rig.tip(LOCAL)));
     assert_eq!(stamps(&rig.page(LOCAL, from(85), only(2), 1)), [clock(LOCAL, 90)]);
+}
+
+/// BUG-3138.
+#[test]
+fn a_data_folder_is_closed_to_other_users() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data");
+    let mode_once_opened = || {
+        FileDisk::open(&path).unwrap();
+        fs::metadata(&path).unwrap().permissions().mode() & 0o777
+    };
+    assert_eq!(mode_once_opened(), 0o700);
+    fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
+    assert_eq!(mode_once_opened(), 0o750);
 }
 
 #[test]
