@@ -14,7 +14,6 @@ from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import CONFLUENT, FRANZ, PATIENCE_S, SARAMA, Record
-from conftest import BINARY
 from members import poll_until
 from wire import EARLIEST, LATEST, METADATA, Connection, batch, one_topic
 
@@ -99,16 +98,31 @@ def test_a_time_finds_the_first_record_that_was_logged_since(cluster, topic):
     assert found == [[(0, 0)], [(0, 3)], [(0, -1)], [(0, -1)]]
 
 
-FAR_BACK = pytest.param(1500, marks=pytest.mark.xfail(bool(BINARY), reason="BUG-3159", raises=AssertionError, strict=True))
-
-
-@pytest.mark.parametrize("later", [5, FAR_BACK])
+@pytest.mark.parametrize("later", [5, 1500])
 def test_a_time_finds_a_record_that_its_producer_dated_ahead(cluster, topic, later):
     broker, ahead = Connection(cluster.brokers()["east-1"]), int(time.time() + 1800) * 1000
     broker.produce(topic, batch([b"before"] * 3))
     CONFLUENT.produce(cluster.bootstrap(), topic, [Record(b"ahead", timestamp=ahead)])
     broker.produce(topic, batch([b"after"] * later))
     assert [broker.list_offsets(topic, when) for when in (ahead, ahead + 1)] == [[(0, 3)], [(0, -1)]]
+
+
+def test_times_are_found_in_any_order_among_records_of_any_date_as_their_partition_grows_and_is_trimmed(cluster, topic):
+    """BUG-3159."""
+    broker, ahead = Connection(cluster.brokers()["east-1"]), int(time.time() + 1800) * 1000
+    admin, times = AdminClient({"bootstrap.servers": cluster.bootstrap()}), []
+
+    def check(oldest):
+        for when in [4, 10, 8, 0, 9, 6, 2]:
+            due = next((offset for offset, it in enumerate(times) if it >= when and offset >= oldest), -1)
+            assert broker.list_offsets(topic, ahead + when) == [(0, due)]
+
+    for more in [1, 0, 7, 0, 0, 3, 0, 0, 0, 6, 0], [0, 9, 2]:
+        CONFLUENT.produce(cluster.bootstrap(), topic, [Record(bytes(600_000), timestamp=ahead + it) for it in more])
+        times += more
+        check(0)
+    assert [it.result().low_watermark for it in admin.delete_records([TopicPartition(topic, 0, 3)]).values()] == [3]
+    check(3)
 
 
 def test_partitions_take_turns_when_an_answer_has_room_for_only_one(cluster):

@@ -1,12 +1,13 @@
 """A group works in one region at a time, and resumes in another with nothing skipped."""
 
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
-from clients import CLIENTS, CONFLUENT, java_tool
+from clients import CLIENTS, CONFLUENT, Record, java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
 from wire import Connection, one_topic, text
 
@@ -182,7 +183,10 @@ def test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offset
     cluster.run("trim", "--topic", topic, "--before", bookmark, "--region", "far")
     assert committed(far, "billing") == {0: 1}
     assert offsets(10) == kept
-    send(far, topic, [20])
+    assert Connection(far).list_offsets(topic, 0) == [(0, 1)]
+    ahead = int(time.time() + 1800) * 1000
+    CONFLUENT.produce(far, topic, [Record(b"20", timestamp=ahead)])
+    assert Connection(far).list_offsets(topic, ahead) == [(0, 16)]
     with ThreadPoolExecutor() as threads:
         for records in threads.map(lambda client: client.consume(far, topic, 11), CLIENTS):
             assert {int(record.value): record.place for record in records} == kept | {20: (0, 16)}

@@ -10,6 +10,7 @@ use crate::contact::Contact;
 use crate::group::Coordinators;
 use crate::presence::Presence;
 use crate::producer_ids::ProducerIds;
+use crate::time_index::TimeIndexes;
 use crate::unacknowledged::Unacknowledged;
 
 const MAX_CONNECTIONS: u64 = 16_384;
@@ -54,6 +55,7 @@ pub struct Broker {
     pub cursors: Arc<Pool>,
     pub read_ahead_bytes: Arc<Pool>,
     pub producer_ids: ProducerIds,
+    pub time_indexes: TimeIndexes,
 }
 
 impl Broker {
@@ -70,6 +72,7 @@ impl Broker {
             cursors: host.pool("kafka_cursors", MAX_CURSORS),
             read_ahead_bytes: host.pool("kafka_read_ahead_bytes", MAX_READ_AHEAD_BYTES),
             producer_ids: ProducerIds::new(host.me().id),
+            time_indexes: TimeIndexes::default(),
             options,
             host,
         }

@@ -17,6 +17,7 @@
 //! | `in_flight` | Is a producer held back by its own limit? |
 //! | `produce` | How does a batch become entries? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
+//! | `time_index` | Which record is the first since a time? |
 //! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
 //! | `admin` | How are topics created, configured and trimmed? |
 //! | `group` | How do consumers share partitions, and keep their places? |
@@ -54,6 +55,7 @@ mod read_ahead;
 mod renumbering;
 mod sasl;
 mod source;
+mod time_index;
 mod unacknowledged;
 mod window;
 

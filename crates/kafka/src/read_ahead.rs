@@ -85,7 +85,7 @@ struct Filler {
 #[derive(Default)]
 pub struct Numbering {
     /// So many records come first that are not wanted. A reader cannot start among the offsets of one atomic entry.
-    unwanted: u64,
+    pub unwanted: u64,
     gaps: Option<Gaps>,
     /// The first gap that the window has yet to pass, in Kafka's offsets, once that has been asked for.
     next_gap: Option<Range<u64>>,
@@ -232,7 +232,7 @@ impl Filler {
     /// A batch begins after each gap, as it does after records that Kafka has compacted away.
     async fn encode_around_gaps(&mut self, mut entries: &[Entry]) -> Result<(), ReadError> {
         let mut offset = self.shared.window.borrow().next_offset();
-        while let Some(gap) = self.next_gap().await? {
+        while let Some(gap) = self.numbering.next_gap(self.source.base).await? {
             let before;
             (before, entries) = entries.split_at(entries.len().min((gap.start - offset) as usize));
             self.encode(before, offset)?;
@@ -248,14 +248,6 @@ impl Filler {
             (offset, self.numbering.next_gap) = (gap.end, None);
         }
         self.encode(entries, offset)
-    }
-
-    async fn next_gap(&mut self) -> Result<Option<Range<u64>>, ReadError> {
-        let (Numbering { gaps, next_gap, .. }, base) = (&mut self.numbering, self.source.base);
-        if let (Some(gaps), None) = (gaps, &next_gap) {
-            *next_gap = gaps.next().await?.map(|gap| base + gap.start..base + gap.end);
-        }
-        Ok(next_gap.clone())
     }
 
     /// Gives the entries consecutive offsets from `first` on. An atomic entry becomes a record for each of its shards in the source.
@@ -302,6 +294,23 @@ impl Filler {
     }
 }
 
+impl Numbering {
+    /// The first offset from this one on that is in no gap.
+    pub async fn pass_gaps(&mut self, base: u64, mut offset: u64) -> Result<u64, ReadError> {
+        while let Some(gap) = self.next_gap(base).await?.filter(|gap| gap.start <= offset) {
+            (offset, self.next_gap) = (offset.max(gap.end), None);
+        }
+        Ok(offset)
+    }
+
+    async fn next_gap(&mut self, base: u64) -> Result<Option<Range<u64>>, ReadError> {
+        if let (Some(gaps), None) = (&mut self.gaps, &self.next_gap) {
+            self.next_gap = gaps.next().await?.map(|gap| base + gap.start..base + gap.end);
+        }
+        Ok(self.next_gap.clone())
+    }
+}
+
 impl Reservation {
     fn new(permit: Permit) -> Self {
         Self { since: Instant::now(), _permit: permit }
@@ -345,7 +354,9 @@ fn size_of_record(entry: &Entry) -> usize {
 
 /// The producer's time, or for a native entry the log's.
 pub fn timestamp_ms(entry: &Entry) -> i64 {
-    let logged =
-        || entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
-    entry.timestamp_ms().unwrap_or_else(logged)
+    entry.timestamp_ms().unwrap_or_else(|| logged_ms(entry))
+}
+
+pub fn logged_ms(entry: &Entry) -> i64 {
+    entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64
 }

@@ -5,8 +5,8 @@
 
 use kafka_protocol::ResponseError;
 use sennit::kafka_groups::topics_under;
-use sennit::{Bookmark, Client, Shard, ShardSet, Stamp, Topic, TopicError};
-use sennit_wire::{BookmarkPart, MAX_ENTRY_SHARDS, MERGED_PREFIX, difference, union};
+use sennit::{Bookmark, Client, ReadError, Session, Shard, ShardSet, Stamp, Topic, TopicError};
+use sennit_wire::{MAX_ENTRY_SHARDS, MERGED_PREFIX};
 
 use crate::failure::Failure;
 use crate::group::Changelog;
@@ -88,14 +88,12 @@ impl Source {
         }
     }
 
-    /// A commit from before a raise lacks the new shards, and has had nothing of them.
-    pub fn with_added_shards(&self, bookmark: Bookmark) -> Bookmark {
-        let shards = difference(&union(self.merged.iter().map(|it| it.id().shard_range())), &bookmark.shards);
-        if shards.is_empty() {
-            return bookmark;
+    /// The log's offset of the first record that a consumer can get.
+    pub async fn oldest_offset(&self, session: &Session) -> Result<u64, ReadError> {
+        match self.is_merged() {
+            true => Ok(session.offsets(self.sets()).await?.first),
+            false => session.oldest_offset(self.shards[0]).await,
         }
-        let unread = Bookmark::new(bookmark.cluster, BookmarkPart { shards, ..BookmarkPart::default() });
-        Bookmark::join([&bookmark, &unread]).unwrap_or(bookmark)
     }
 
     /// The most offsets that one entry takes.

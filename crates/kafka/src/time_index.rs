@@ -1,0 +1,184 @@
+//! Finds a partition's first record that was logged, or dated by its producer, at some time or later.
+//!
+//! Any record can have any timestamp, and the store indexes none. So a broker reads a partition when it is first asked,
+//! as far as the answer, and keeps the latest time of each **stretch** of records. Later searches read only a stretch
+//! that is late enough, or what is new. The index is a cache, and a search that is abandoned leaves its progress there.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use sennit::{Entry, ReadError, Reader, Session, Shard, Stamp, Start, Until};
+
+use crate::read_ahead::{Numbering, logged_ms, read_from, timestamp_ms};
+use crate::source::Source;
+
+const STRETCH_BYTES: usize = 2 << 20;
+/// What reading an entry is reckoned to cost, besides its bytes.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+const MAX_INDEXES: usize = 16_384;
+
+#[derive(Default)]
+pub struct TimeIndexes {
+    /// Searches of one partition take turns, so that they share its first reading.
+    indexes: Mutex<HashMap<Vec<Shard>, Arc<tokio::sync::Mutex<Index>>>>,
+    records_read: AtomicU64,
+}
+
+#[derive(Default)]
+struct Index {
+    /// Ascending, with no record between them.
+    stretches: VecDeque<Stretch>,
+    /// The offset and stamp of the last entry in them.
+    last: Option<(u64, Stamp)>,
+}
+
+struct Stretch {
+    offsets: Range<u64>,
+    latest_ms: i64,
+    bytes: usize,
+}
+
+/// An entry, with the log's offsets of its records.
+pub struct Numbered {
+    pub offsets: Range<u64>,
+    pub entry: Entry,
+    /// It follows entries that are lost, so one of those may be the answer.
+    damage: Option<ReadError>,
+}
+
+struct Search<'a> {
+    session: &'a Session,
+    source: &'a Source,
+    ms: i64,
+    records_read: &'a AtomicU64,
+}
+
+struct Scan {
+    reader: Reader,
+    numbering: Numbering,
+    offset: u64,
+}
+
+impl TimeIndexes {
+    /// It rises for as long as any search gets on.
+    pub fn progress(&self) -> u64 {
+        self.records_read.load(Ordering::Relaxed)
+    }
+
+    pub async fn first_since(
+        &self,
+        session: &Session,
+        source: &Source,
+        ms: i64,
+    ) -> Result<Option<Numbered>, ReadError> {
+        // This comes first, so that a caller who may not read displaces no index.
+        session.end_offset(source.sets()).await?;
+        let (index, search) =
+            (self.index_of(source), Search { session, source, ms, records_read: &self.records_read });
+        match search.run(&mut *index.lock().await).await? {
+            Some(Numbered { damage: Some(error), .. }) => Err(error),
+            found => Ok(found),
+        }
+    }
+
+    fn index_of(&self, source: &Source) -> Arc<tokio::sync::Mutex<Index>> {
+        let mut indexes = self.indexes.lock();
+        if indexes.len() >= MAX_INDEXES {
+            indexes.extract_if(|shards, _| *shards != source.shards).next();
+        }
+        indexes.entry(source.shards.clone()).or_default().clone()
+    }
+}
+
+impl Index {
+    fn add(&mut self, Numbered { offsets, entry, .. }: &Numbered) {
+        if self.stretches.back().is_none_or(|last| last.bytes >= STRETCH_BYTES) {
+            self.stretches.push_back(Stretch { offsets: offsets.clone(), latest_ms: i64::MIN, bytes: 0 });
+        }
+        let stretch = self.stretches.back_mut().expect("there is one");
+        stretch.offsets.end = offsets.end;
+        stretch.latest_ms = stretch.latest_ms.max(latest_ms(entry));
+        stretch.bytes += ENTRY_OVERHEAD_BYTES + entry.bytes();
+        self.last = Some((offsets.start, entry.stamp));
+    }
+}
+
+impl Search<'_> {
+    async fn run(&self, index: &mut Index) -> Result<Option<Numbered>, ReadError> {
+        let oldest = self.source.oldest_offset(self.session).await?;
+        let first = self.session.offsets(self.source.sets()).await?.first;
+        self.drop_outdated(index, first).await?;
+        // The few records among gaps are not indexed, since their offsets can change.
+        let late = index.stretches.iter().filter(|stretch| stretch.latest_ms >= self.ms);
+        let indexed = late.map(|stretch| stretch.offsets.start.max(first)..stretch.offsets.end);
+        for offsets in std::iter::once(oldest..first).chain(indexed).filter(|it| !it.is_empty()) {
+            if let Some(found) = self.scan(offsets, |_| {}).await? {
+                return Ok(Some(found));
+            }
+        }
+        let unread = index.stretches.back().map_or(first, |last| last.offsets.end);
+        self.scan(unread..u64::MAX, |record| index.add(record)).await
+    }
+
+    /// A lane that is overruled gives its last offsets to other records.
+    async fn drop_outdated(&self, index: &mut Index, first: u64) -> Result<(), ReadError> {
+        index.stretches.retain(|stretch| stretch.offsets.end > first);
+        let Some((offset, stamp)) = index.last.filter(|_| !index.stretches.is_empty()) else { return Ok(()) };
+        match self.session.offset_of(self.source.sets(), stamp).await {
+            Ok(found) if found == Some(offset) => {}
+            Err(error @ (ReadError::Unavailable(_) | ReadError::Outage(_))) => return Err(error),
+            _ => *index = Index::default(),
+        }
+        Ok(())
+    }
+
+    /// Gives `visit` each record up to the first that is late enough, and that one too.
+    async fn scan(
+        &self,
+        offsets: Range<u64>,
+        mut visit: impl FnMut(&Numbered),
+    ) -> Result<Option<Numbered>, ReadError> {
+        let (reader, numbering) =
+            read_from(self.session, self.source, self.source.base + offsets.start, Until::End).await?;
+        let mut scan = Scan { reader, offset: offsets.start - numbering.unwanted, numbering };
+        while scan.offset < offsets.end
+            && let Some(mut record) = self.next(&mut scan).await?
+        {
+            record.offsets.start = record.offsets.start.max(offsets.start);
+            visit(&record);
+            if latest_ms(&record.entry) >= self.ms {
+                return Ok(Some(record));
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(None)
+    }
+
+    async fn next(&self, scan: &mut Scan) -> Result<Option<Numbered>, ReadError> {
+        let (Self { session, source, .. }, mut damage) = (self, None);
+        let uncounted = || ReadError::Uncounted(source.shards[0]);
+        let entry = loop {
+            match scan.reader.next().await {
+                None => return Ok(None),
+                Some(Err(error @ ReadError::Damaged { resume_at: Some(stamp), .. })) => {
+                    scan.offset =
+                        session.offset_of(source.sets(), stamp).await?.ok_or_else(|| error.clone())?;
+                    scan.reader = session.read(source.sets(), Start::Stamp(stamp), Until::End).await?;
+                    damage = Some(error);
+                }
+                Some(entry) => break Some(entry?).filter(Entry::has_offset).ok_or_else(uncounted)?,
+            }
+        };
+        let start = scan.numbering.pass_gaps(source.base, source.base + scan.offset).await? - source.base;
+        scan.offset = start + entry.shards().iter().filter(|shard| source.has(**shard)).count() as u64;
+        self.records_read.fetch_add(1, Ordering::Relaxed);
+        Ok(Some(Numbered { offsets: start..scan.offset, entry, damage }))
+    }
+}
+
+fn latest_ms(entry: &Entry) -> i64 {
+    timestamp_ms(entry).max(logged_ms(entry))
+}
