@@ -352,7 +352,7 @@ impl RemoteRegions {
             shipped = shipped.lowest(&admitted);
         }
         // A destroyed region's last epochs may be copied only in part. No one will ever admit those.
-        for origin in ctx.remote_origins().filter(|origin| Self::is_written_off(ctx, *origin)) {
+        for origin in ctx.remote_origins().filter(|origin| Self::is_agreed_on(ctx, *origin)) {
             shipped[origin] = Epoch(u64::MAX);
         }
         shipped
@@ -373,8 +373,13 @@ impl RemoteRegions {
         admitted_by(ctx, ctx.setup.origin)
     }
 
-    /// Whether the origin is retired, and no more of it is expected to turn up.
+    /// Whether the origin is retired, and no more of it is expected to turn up. No later split or restart undoes that.
     pub fn is_written_off(ctx: &NodeContext, origin: Origin) -> bool {
+        ctx.map.written_off.contains(&origin) || Self::is_agreed_on(ctx, origin)
+    }
+
+    /// Whether the origin is retired, and every survivor now has the same of it. A region that is added has less at first.
+    fn is_agreed_on(ctx: &NodeContext, origin: Origin) -> bool {
         let agreed = ctx.known.regions.regions.get(&origin).and_then(|region| region.agreed);
         agreed.is_some_and(|(_, since)| ctx.now - since >= REGION_WRITE_OFF_DELAY)
     }

@@ -255,6 +255,9 @@ pub(crate) struct ClusterMap {
     /// One bit for each origin that was founded before this region (K5).
     #[wire(since = 7)]
     pub elders: u16,
+    /// The retired regions of which the survivors have once agreed that no more will turn up.
+    #[wire(since = 7)]
+    pub written_off: BTreeSet<Origin>,
 }
 
 /// Who decided to go on without a node.

@@ -61,3 +61,29 @@ fn a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way()
     assert!(world.topics_of(local)[0].is_settled());
     world.finish();
 }
+
+/// BUG-3633.
+#[test]
+fn a_split_does_not_make_a_region_wait_again_for_one_that_was_retired() {
+    let (mut world, far) = (World::healthy(Shape::plain(3)), Origin(2));
+    world.destroy_region(far);
+    [EAST, CENTRAL].into_iter().for_each(|it| world.order(it, AdminCommand::Retire(far)));
+    let creator = world.new_client(EAST);
+    world.create_topic(creator, "orders", 2);
+    let is_settled = |world: &mut World| {
+        world.run_for(Duration::from_secs(6));
+        let client = world.new_client(EAST);
+        world.find_topic(client, "orders", false);
+        world.run_for(Duration::from_secs(1));
+        world.topics_of(client)[0].is_settled()
+    };
+    assert!(is_settled(&mut world));
+    world.isolate(EAST);
+    assert!(is_settled(&mut world));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    assert!(is_settled(&mut world));
+    world.mend_all();
+    world.await_health();
+    world.finish();
+}

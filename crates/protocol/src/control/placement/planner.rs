@@ -84,6 +84,7 @@ impl Planner {
         map.diverged.retain(|node| detector.alive(ctx, *node).is_none());
         self.add_nodes_to_forget(ctx, &mut map);
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
+        map.written_off.extend(ctx.remote_origins().filter(|it| RemoteRegions::is_written_off(ctx, *it)));
         map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
         map.signing_key = map.signing_key.or(ctx.setup.spare_signing_key);
         map.set_retired_by_someone(
