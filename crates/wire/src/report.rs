@@ -277,7 +277,7 @@ pub struct RegionReport {
     pub met: bool,
     /// It has admitted another history of this origin than we have, so its entries are not admitted.
     pub disagrees_about: Option<Origin>,
-    /// It is out of reach of this node, and of every node that has lately pinged this one.
+    /// It is out of reach of this node, and of the region of every node that has lately pinged this one.
     pub has_no_path: bool,
 }
 

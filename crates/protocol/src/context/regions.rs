@@ -35,8 +35,10 @@ struct RemoteRegion {
     heard: Option<Time>,
     /// When it was first heard after being out of reach.
     returned: Time,
-    /// When a node that reaches it last pinged this one.
+    /// When a node whose region reaches it last pinged this one.
     relayed: Option<Time>,
+    /// When a node of this region that reaches it itself last did.
+    reached_nearby: Option<Time>,
     missed_pings: u32,
     is_recreated: bool,
     /// An origin of which it has admitted another history than this region has.
@@ -151,9 +153,14 @@ impl RemoteRegions {
 
     fn send_ping(ctx: &mut NodeContext, region: Origin, to: NodeId, known_routes: (u64, u64)) {
         let caller = ctx.address_of(ctx.setup.me.node).expect("a node is in its own cluster file").clone();
-        let unreachable = Self::unreachable(ctx).collect();
-        let ping =
-            RegionPing { origin: ctx.setup.origin, caller, known_routes, unreachable, nanos: ctx.now.0 };
+        let unreachable = Vec::from_iter(Self::unreachable(ctx));
+        let is_reached_nearby = |origin: &Origin| {
+            let at = ctx.known.regions.regions.get(origin).and_then(|it| it.reached_nearby);
+            at.is_some_and(|at| ctx.now - at < REGION_PING_TIMEOUT)
+        };
+        let reached_nearby = unreachable.iter().copied().filter(is_reached_nearby).collect();
+        let (origin, nanos) = (ctx.setup.origin, ctx.now.0);
+        let ping = RegionPing { origin, caller, known_routes, unreachable, reached_nearby, nanos };
         ctx.known.regions.paths.record_ping(ctx.now, to, region, region == ctx.setup.origin);
         ctx.send(to, Message::Shipping(ShippingMessage::Ping(Box::new(ping))));
     }
@@ -185,12 +192,18 @@ impl RemoteRegions {
     }
 
     pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, ping: RegionPing) {
-        let RegionPing { origin, caller, known_routes, unreachable, nanos } = ping;
+        let RegionPing { origin, caller, known_routes, unreachable, reached_nearby, nanos } = ping;
         if caller.id == from {
             ctx.learn_address(origin, &caller);
         }
-        for (_, region) in ctx.known.regions.regions.iter_mut().filter(|(it, _)| !unreachable.contains(it)) {
-            region.relayed = Some(ctx.now);
+        for (other, region) in &mut ctx.known.regions.regions {
+            let is_reached = !unreachable.contains(other);
+            if is_reached || reached_nearby.contains(other) {
+                region.relayed = Some(ctx.now);
+            }
+            if is_reached && origin == ctx.setup.origin {
+                region.reached_nearby = Some(ctx.now);
+            }
         }
         let paths = &ctx.known.regions.paths;
         // A region that has yet to be compared with this one is offered no entries.

@@ -154,6 +154,8 @@ pub struct RegionPing {
     pub known_routes: (u64, u64),
     /// The regions that the caller cannot reach, perhaps because their nodes have been replaced.
     pub unreachable: Vec<Origin>,
+    /// Those of them that another node of its region reaches.
+    pub reached_nearby: Vec<Origin>,
     /// The caller's clock, for the answer to repeat.
     pub nanos: u64,
 }
