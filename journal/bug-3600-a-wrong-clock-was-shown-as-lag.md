@@ -10,4 +10,6 @@ An independent test of shipping found the opposite: after clocks were four minut
 **Fix.** A replica ages them by its estimate of the head's clock, checked against the region's as a record's time is. An entry is also at least as old as its commit on that replica, by the steady clock.
 Entries that an earlier head dated can still seem older, by the difference between the two heads' clocks, until they are shipped. Asking only the head was the first idea, but it would not mend the metric.
 
+**A failed try.** The steady clock was first the monotonic one. Three seeds of 100 then showed its leaps as lag. It now counts only what both clocks have seen.
+
 **Tests.** `a_wrong_clock_is_not_lag`, which failed without the fix, and `clocks_that_were_fast_hide_no_lag`, with mutant 3600.

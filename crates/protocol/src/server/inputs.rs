@@ -25,7 +25,7 @@ impl Server {
         if self.lifecycle == Lifecycle::Halted {
             return;
         }
-        (self.ctx.now, self.ctx.clocks.wall_ms) = (now.time, now.wall_ms);
+        self.ctx.set_clocks(now);
         self.record_input(&input);
         match input {
             Input::Peer { from, message } => {

@@ -38,7 +38,7 @@ impl Server {
         if self.lifecycle == Lifecycle::Halted {
             return;
         }
-        (self.ctx.now, self.ctx.clocks.wall_ms) = (now.time, now.wall_ms);
+        self.ctx.set_clocks(now);
         self.ctx.flow.scheduler.begin_round();
         self.ctx.flow.interval.begin_round(now.time);
         self.count_skipped_ticks();

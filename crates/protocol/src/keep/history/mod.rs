@@ -29,7 +29,7 @@ pub(crate) use self::release::Releaser;
 use crate::context::{NodeContext, NodeInventory, RangeMap};
 use crate::diagnostics::QueueSize;
 use crate::lane::replica::Replica;
-use crate::messages::{HistoryMessage, InventoryUpdate, Message, Now, Vouch, VouchRequest};
+use crate::messages::{HistoryMessage, InventoryUpdate, Message, Vouch, VouchRequest};
 use crate::state::{Inventory, RangeState};
 use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_TIMEOUT, REQUESTED_RANGE_TIMEOUT, VOUCH_TIMEOUT};
 
@@ -156,7 +156,7 @@ impl HistoryKeeper {
     fn handle_inventory(&mut self, ctx: &mut NodeContext, from: NodeId, update: InventoryUpdate) {
         let InventoryUpdate { version, room_bytes, was_lately_full, acknowledged, inventory, wall_ms } =
             update;
-        ctx.clocks.others.extend(wall_ms.map(|wall_ms| (from, Now { time: ctx.now, wall_ms })));
+        wall_ms.into_iter().for_each(|wall_ms| ctx.clocks.record_other(from, wall_ms));
         match acknowledged {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
             None => self.is_send_due |= self.acknowledged.remove(&from).is_some(),

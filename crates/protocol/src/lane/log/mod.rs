@@ -234,7 +234,7 @@ impl Log {
     /// The entries in epochs after `admitted`. Each is at least as old as its commit here, whatever clock dated it.
     pub fn unshipped(&self, ctx: &NodeContext, admitted: Epoch) -> Vec<UnshippedReport> {
         let dated = self.state.entry_times.report(admitted, ctx.heads_wall_ms(self.lane));
-        EntryTimes::oldest_of(&dated, &self.commit_times.report(admitted, ctx.steady_ms()))
+        EntryTimes::oldest_of(&dated, &self.commit_times.report(admitted, ctx.clocks.steady_ms))
     }
 
     /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
@@ -246,7 +246,8 @@ impl Log {
             assert_eq!(ctx.tip(lane).position, position, "R7: lane {lane}: its tip after a commit");
             self.state.apply_record(&record, &ctx.setup.tuning).expect("a head writes only valid changes");
             self.recent.push(&record);
-            self.commit_times.record(&StreamState { wall_ms: ctx.steady_ms(), ..*record.stream_state() });
+            self.commit_times
+                .record(&StreamState { wall_ms: ctx.clocks.steady_ms, ..*record.stream_state() });
             self.apply_trims(ctx);
         }
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
