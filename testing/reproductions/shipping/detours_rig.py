@@ -1,0 +1,1 @@
+../detours/rig.py

@@ -1,0 +1,52 @@
+"""If both sides of a split create a group, the earlier start counts (GROUPS.md, promise 14). Regions of two releases are split.
+
+East is upgraded, and starts a worker from `end`. Far, still on $LAST_RELEASE, takes 20 orders and then starts the same worker.
+Once far is upgraded too, the group must get those orders. With `control`, both run $SENNIT, and a cut link splits them.
+"""
+import os
+import time
+
+from rig import CONTROL, Cluster, main, say
+
+
+def case(folder):
+    first = os.environ["SENNIT" if CONTROL else "LAST_RELEASE"]
+    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), program=first, relayed=CONTROL).deploy()
+    programs, done = dict.fromkeys(("east", "far"), first), []
+
+    def run(region, *words, **options):
+        return cluster.must(*words, "--region", region, program=programs[region], **options)
+
+    def work(region, *start):
+        done.extend(it.split()[-1] for it in run(region, "read", "--topic", "orders", "--group", "billing", *start).splitlines())
+
+    def upgrade(region):
+        programs[region] = os.environ["SENNIT"]
+        cluster.stop(*cluster.nodes(region))
+        cluster.start(*cluster.nodes(region), program=programs[region])
+        time.sleep(3)
+
+    run("east", "topic", "create", "orders", "--shards", 1)
+    time.sleep(1)
+    if CONTROL:
+        cluster.cut(("east", "far"))
+    upgrade("east")
+    work("east", "--from", "end")
+    orders = [f"order-{it}" for it in range(20)]
+    run("far", "append", "--topic", "orders", input="\n".join(orders))
+    work("far", "--from", "end")
+    upgrade("far")
+    if CONTROL:
+        cluster.cut()
+    run("east", "status", "--wait", 60)
+    run("far", "append", "--topic", "orders", "last")
+    time.sleep(2)
+    work("east")
+    work("east")
+    assert "last" in done
+    say(run("east", "group", "describe", "billing"))
+    missed = set(orders) - set(done)
+    return [f"{len(missed)} of 20 orders from after the group's start reached no member"] * bool(missed)
+
+
+main(case)
