@@ -72,9 +72,9 @@ def test_a_group_expires_once_its_coordinator_has_counted_the_rest_of_30_days(ow
     [shard] = [index for index, offsets in enumerate(cluster.groups_offsets()) if len(offsets) > len(before[index]) + 2]
 
     def idle_since():
-        """The version in the record that says so. That has a time of six bytes, and then the type of its protocol."""
+        """The version in the record that says so. That has a zero, and then the type of its protocol."""
         records = broker.fetch("_kafka.groups", {shard: 0})[shard].batch
-        found = re.search(rb"(\x00[\x01-\x7f]\x00)[\x80-\xff]{5}[\x01-\x7f]\x08consumer", records)
+        found = re.search(rb"(\x00[\x01-\x7f]\x00)\x00\x08consumer", records)
         return found and found[1]
 
     def set_idle_time(ms):

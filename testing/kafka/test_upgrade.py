@@ -1,8 +1,12 @@
-"""Entries that release 0.4.0 stored have no offsets, and no consumer skips them in silence."""
+"""Entries that release 0.4.0 stored have no offsets, and no consumer skips them in silence. Nor are members of 0.5.0 forgotten."""
 
+import json
 import re
 import socket
+import struct
 import tarfile
+import time
+from base64 import b64encode
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -10,7 +14,10 @@ import pytest
 
 from clients import FRANZ, ClientFailed, Record
 from conftest import running
+from members import Member, commit, describe, poll_until
+from wire import Connection, text
 
+HEARTBEAT, LEAVE_GROUP, REBALANCE_IN_PROGRESS = 12, 13, 27
 RECORDING = Path(__file__).parents[1] / "stored/recordings/0.4.0.tar.xz"
 
 
@@ -54,3 +61,33 @@ def test_a_topic_with_older_entries_is_refused_until_they_are_trimmed(tmp_path):
         cluster.run("trim", "--topic", "rival", "--before", bookmark)
         consumed = FRANZ.consume(cluster.bootstrap(), "rival", 1)
         assert consumed == sent and consumed[0].place == place
+
+
+def record_of_members(group):
+    """As release 0.5.0 said that a group had members in east: its claim, a time 30 s ahead, no deletion and no commits."""
+    until_ms = int(time.time() + 30) * 1000
+    until = bytes(until_ms >> shift & 127 | 128 * (shift < 35) for shift in range(0, 42, 7))
+    return bytes([1, len(group), *group.encode(), 0, 1, 0, 2, 0, 1, 0, *until, 8, *b"consumer", 0, 0, 0, 0])
+
+
+def test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation(own_cluster):
+    """BUG-3622."""
+    cluster = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms")
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
+    commit(east, "other", topic, {0: 0})
+    line = json.dumps({"data_base64": b64encode(record_of_members("mine")).decode()})
+    cluster.run("append", "--shard", "_kafka.groups/7", "--input", "json", stdin=line)
+    cluster.run("fault", "restart", "east-1")
+    cluster.wait_until_healthy()
+    broker = Connection(east)
+
+    def heartbeat():
+        return broker.call(HEARTBEAT, 0, text("mine") + struct.pack(">i", 3) + text("old")).take("h")[0]
+
+    assert heartbeat() == 0
+    poll_until(lambda: [member.member_id for member in describe(far, "mine").members] == ["works-in-east"])
+    new = Member(east, topic, "mine")
+    poll_until(lambda: heartbeat() == REBALANCE_IN_PROGRESS, new)
+    assert not new.partitions and broker.call(LEAVE_GROUP, 0, text("mine") + text("old")).take("h") == (0,)
+    poll_until(lambda: new.partitions, new)
+    new.close()

@@ -92,6 +92,10 @@ impl Coordinator {
             group.logged.take_if(|_| group.members.is_empty());
             live.groups.insert(name.clone(), group);
         }
+        for (name, group) in log.state().unlisted(here) {
+            let members = Membership::unlisted(group.activity.protocol_type.clone(), heard_at);
+            live.groups.insert(name.clone(), LiveGroup { logged: None, ..LiveGroup::new(members) });
+        }
         Self { log, live: Mutex::new(Some(live)), overruling: Default::default() }
     }
 
@@ -248,12 +252,19 @@ impl Coordinator {
         who: Identity<'_>,
         generation: i32,
     ) -> Result<(), ResponseError> {
+        self.adopt(name, who, generation).await?;
         let hear = || self.with_members(name, |members, now| members.heartbeat(who, generation, now));
         if !self.log.was_coordinator_within(HEARTBEAT_LEASE) {
             hear()?;
             self.catch_up().await?;
         }
         hear()
+    }
+
+    /// See [`Membership::adopt`].
+    pub async fn adopt(&self, name: &str, who: Identity<'_>, generation: i32) -> Result<(), ResponseError> {
+        let is_adopted = self.with_members(name, |members, now| Ok(members.adopt(who, generation, now)))?;
+        if is_adopted { self.confirm(name, who).await } else { Ok(()) }
     }
 
     /// Waits until the log has what the member is about to be told, and fails unless it is still a member then.

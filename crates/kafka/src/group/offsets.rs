@@ -66,6 +66,7 @@ async fn store(
     let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
     check_names(request.topics.iter().map(|topic| &topic.name))?;
     let coordinator = coordinator_of(caller, group, super::Access::Write).await?;
+    coordinator.adopt(group, who, generation).await?;
     coordinator.with_members(group, |members, now| members.admit_commit(who, generation, now))?;
 
     let client = caller.client().await.map_err(unavailable)?;

@@ -4,7 +4,7 @@
 //! regions agree whatever order they have them in. A snapshot is just every group's state, written again.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use crate::machine::Claim;
 use crate::{Bookmark, Origin};
@@ -21,6 +21,8 @@ const OVERHEAD_BYTES: usize = 128;
 /// No count gets this far by itself.
 const MAX_COUNT: u64 = 1 << 62;
 const BUSY: u64 = u64::MAX;
+/// Release 0.5.0 kept a group that had members busy for 20 to 30 s ahead, and any other for 15 s at most.
+const LEGACY_MEMBERS_MS: u64 = 17_500;
 
 #[derive(Wire)]
 pub enum Record {
@@ -67,7 +69,7 @@ pub struct Version {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct Activity {
     pub version: Version,
-    /// [`BUSY`], or else a time. Only release 0.5.0 reads that, and it expires the group by it.
+    /// [`BUSY`], or zero. Release 0.5.0 stored a time.
     busy_until_ms: u64,
     pub protocol_type: String,
 }
@@ -101,13 +103,17 @@ impl Activity {
         self.busy_until_ms == BUSY
     }
 
+    /// Whether it is release 0.5.0's word, in a record of that time, that the group has members.
+    pub fn has_legacy_members(&self, logged_ms: u64) -> bool {
+        !self.is_busy() && self.busy_until_ms > logged_ms + LEGACY_MEMBERS_MS
+    }
+
     pub fn set_busy(&mut self, version: Version) {
         (self.version, self.busy_until_ms) = (version, BUSY);
     }
 
     pub fn set_idle(&mut self, version: Version) {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        (self.version, self.busy_until_ms) = (version, now_ms);
+        (self.version, self.busy_until_ms) = (version, 0);
     }
 }
 

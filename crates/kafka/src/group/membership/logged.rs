@@ -80,7 +80,7 @@ impl Membership {
             };
             all.members.insert(logged.id, member);
         }
-        if let Some((_, member)) = all.members.first_key_value() {
+        if let Some(member) = all.members.values().find(|member| !member.is_unlisted()) {
             all.shared_protocol(member)?;
         }
         all.rebalance(heard_at, Duration::ZERO);

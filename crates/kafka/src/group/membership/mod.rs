@@ -3,6 +3,7 @@
 //! A rebalance has two rounds. Every member joins, which begins a **generation**. Then one of them, the leader, gives each
 //! an assignment.
 
+mod legacy;
 mod logged;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -372,7 +373,7 @@ impl Membership {
     ) -> Result<(), ResponseError> {
         let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != replaces).map(|(_, it)| it);
         let is_same_type = others().next().is_none() || protocol_type == self.protocol_type;
-        let is_shared = |(name, _): &(String, _)| others().all(|other| other.metadata(name).is_some());
+        let is_shared = |(name, _): &(String, _)| others().all(|other| other.may_know(name));
         if !is_same_type || !new.protocols.iter().any(is_shared) {
             return Err(ResponseError::InconsistentGroupProtocol);
         }
@@ -421,7 +422,7 @@ impl Membership {
 
     /// The member's favourite among those that all know.
     fn shared_protocol<'a>(&self, member: &'a Member) -> Option<&'a String> {
-        let is_shared = |name: &&String| self.members.values().all(|other| other.metadata(name).is_some());
+        let is_shared = |name: &&String| self.members.values().all(|other| other.may_know(name));
         member.protocols.iter().map(|(name, _)| name).find(is_shared)
     }
 
@@ -480,6 +481,10 @@ impl Member {
 
     fn metadata(&self, protocol: &str) -> Option<&Bytes> {
         self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
+    }
+
+    fn may_know(&self, protocol: &str) -> bool {
+        self.is_unlisted() || self.metadata(protocol).is_some()
     }
 
     fn metadata_bytes(&self) -> usize {

@@ -1,0 +1,14 @@
+# BUG-3622: the upgrade from 0.5.0 forgot Kafka groups' members
+
+2027-01-09. Severity: critical. Status: fixed.
+
+**How it showed.** In an independent test of upgrades, a running consumer with no commit was unknown to its upgraded coordinator. It joined again, began at the end, and skipped what had been sent meanwhile. A standby's region also took groups from live members.
+
+**Cause.** A coordinator knows members from rosters ([BUG-3073](bug-3073-a-new-coordinator-knew-no-members.md)), and 0.5.0 logged none. It logged a time until which a group was busy, which this release took for idle.
+
+**Fix.** A record whose time lies that far beyond its own says that the group had members, so the group stays busy until its home says otherwise. For 15 s its coordinator adopts each member that calls in, and begins no generation.
+It then rebalances, since it knows neither what they subscribe to, nor whether any has died.
+
+**Cost.** A consumer that joins such a group just after the upgrade waits up to 17 s. As at any rebalance, a consumer that still has no commit then follows its `auto.offset.reset`.
+
+**Test.** `test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation`.
