@@ -1,21 +1,28 @@
-"""Idempotent producers and groups of six clients, while nodes are killed, paused, stopped, wiped and isolated.
+"""Idempotent producers of seven clients, and groups of five, through kills, pauses, stops, wipes, cuts and raises.
 
 Each acknowledged record must be in the log once, at its acknowledged offset, and in its producer's order. Each group must
 get every record, with the log's value at each offset. Consumers reset to the end, so a false "out of range" shows as a gap.
 
 With `large`, librdkafka also sends compressed batches of several MiB. With `trims`, records that every group has committed
 are deleted all the while. With `two`, a second region writes too. With `control`, there are no faults.
+With `defaults`, only the clients that are idempotent by default are so, and the others may repeat records.
+With `oversized`, each 700th record is too large for the cluster. It must not be stored, and its producer may then stop.
 """
 
 import collections
+import os
 import random
 import sys
 import threading
 import time
 
+from confluent_kafka.admin import NewPartitions
 from kafka_rig import CONTROL, Cluster, Member, Program, Wire, eventually, go_program, java_member, java_program, main, within
 
 PARTITIONS, SECONDS = 4, 110
+# The clients' programs read these.
+os.environ |= {word.upper(): "yes" for word in ("defaults", "oversized") if word in sys.argv}
+NOT_IDEMPOTENT = {"sarama", "librdkafka", "aiokafka", "kafkajs"} if "defaults" in sys.argv else set()
 
 GO = r"""
 package main
@@ -33,11 +40,12 @@ func main() {
   ctx, cancel := context.WithCancel(context.Background())
   go func() { io.ReadAll(os.Stdin); cancel() }()
   config := sarama.NewConfig()
+  key := func(n int) []byte { if os.Getenv("OVERSIZED") != "" && n % 700 == 699 { return make([]byte, 2 << 20) }; return nil }
   switch os.Args[1] {
   case "franz-produce":
-    c, _ := kgo.NewClient(kgo.SeedBrokers(brokers...), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+    c, _ := kgo.NewClient(kgo.SeedBrokers(brokers...), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchMaxBytes(4 << 20))
     for n := 0; ctx.Err() == nil; n++ {
-      c.Produce(context.Background(), &kgo.Record{Topic: "orders", Partition: int32(n % 4), Value: fmt.Appendf(nil, "franz %d", n)}, func(r *kgo.Record, e error) {
+      c.Produce(context.Background(), &kgo.Record{Topic: "orders", Partition: int32(n % 4), Key: key(n), Value: fmt.Appendf(nil, "franz %d", n)}, func(r *kgo.Record, e error) {
         if e == nil { say("ack", r.Partition, r.Offset, r.Value) } else { fmt.Printf("[\"error\", %q, %q]\n", r.Value, e.Error()) }
       })
       time.Sleep(10 * time.Millisecond)
@@ -48,7 +56,8 @@ func main() {
       kgo.OnPartitionsAssigned(func(context.Context, *kgo.Client, map[string][]int32) { fmt.Println(`["assigned"]`) }))
     for ctx.Err() == nil { for _, r := range c.PollFetches(ctx).Records() { say("got", r.Partition, r.Offset, r.Value) } }
   case "sarama-produce":
-    config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+    if os.Getenv("DEFAULTS") == "" { config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1 }
+    config.Producer.MaxMessageBytes = 4 << 20
     config.Producer.Return.Successes, config.Producer.Partitioner = true, sarama.NewManualPartitioner
     p, err := sarama.NewAsyncProducer(brokers, config)
     if err != nil { panic(err) }
@@ -56,7 +65,7 @@ func main() {
     all.Go(func() { for m := range p.Successes() { v, _ := m.Value.Encode(); say("ack", m.Partition, m.Offset, v) } })
     all.Go(func() { for e := range p.Errors() { fmt.Printf("[\"error\", %q, %q]\n", e.Msg.Value, e.Err.Error()) } })
     for n := 0; ctx.Err() == nil; n++ {
-      p.Input() <- &sarama.ProducerMessage{Topic: "orders", Partition: int32(n % 4), Value: sarama.StringEncoder(fmt.Sprint("sarama ", n))}
+      p.Input() <- &sarama.ProducerMessage{Topic: "orders", Partition: int32(n % 4), Key: sarama.ByteEncoder(key(n)), Value: sarama.StringEncoder(fmt.Sprint("sarama ", n))}
       time.Sleep(5 * time.Millisecond)
     }
     p.AsyncClose()
@@ -77,10 +86,11 @@ public class Main {
   static volatile boolean stops;
   public static void main(String[] words) throws Exception {
     new Thread(() -> { try { System.in.readAllBytes(); } catch (Exception e) {} stops = true; }).start();
-    try (var producer = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", words[0], "compression.type", "lz4"), new StringSerializer(), new StringSerializer())) {
+    try (var producer = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", words[0], "compression.type", "lz4", "max.request.size", 4 << 20), new StringSerializer(), new StringSerializer())) {
       for (int n = 0; !stops; n++) {
         var value = "java " + n;
-        producer.send(new ProducerRecord<>("orders", n % 4, null, value), (it, error) -> System.out.println(error == null
+        var key = System.getenv("OVERSIZED") != null && n % 700 == 699 ? "x".repeat(2 << 20) : null;
+        producer.send(new ProducerRecord<>("orders", n % 4, key, value), (it, error) -> System.out.println(error == null
           ? String.format("[\"ack\", \"orders\", %d, %d, \"%s\"]", it.partition(), it.offset(), value)
           : String.format("[\"error\", \"%s\", \"%s\"]", value, error.getClass().getSimpleName())));
         Thread.sleep(10);
@@ -91,27 +101,29 @@ public class Main {
 """
 
 PYTHON = r"""
-import asyncio, itertools, json, logging, sys, threading, time
+import asyncio, itertools, json, logging, os, sys, threading, time
 logging.disable()
 kind, brokers, stops = sys.argv[1], sys.argv[2], threading.Event()
 threading.Thread(target=lambda: (sys.stdin.read(), stops.set()), daemon=True).start()
 say = lambda *line: (sys.stdout.write(json.dumps(line) + "\n"), sys.stdout.flush())
 numbers = itertools.takewhile(lambda _: not stops.is_set(), itertools.count())
+key = lambda n: bytes(2 << 20) if "OVERSIZED" in os.environ and n % 700 == 699 else None
+settings = {"max_request_size": 4 << 20} | ({} if "DEFAULTS" in os.environ else {"enable_idempotence": True})
 if kind in ("librdkafka", "large", "far"):
     from confluent_kafka import Producer
     large = {"compression.type": "zstd", "batch.size": 8 << 20, "message.max.bytes": 8 << 20, "linger.ms": 100} if kind == "large" else {}
-    producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True, "log_level": 0, **large})
+    producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": kind != "librdkafka" or "DEFAULTS" not in os.environ, "message.max.bytes": 4 << 20, "log_level": 0, **large})
     done = lambda e, m: say("error", m.value().decode(), e.name()) if e else say("ack", "orders", m.partition(), m.offset(), m.value().decode())
     for n in numbers:
-        producer.produce("orders", f"{kind} {n}", key=bytes(60_000) if large else None, partition=(n // 40 if large else n) % 4, on_delivery=done)
+        producer.produce("orders", f"{kind} {n}", key=bytes(60_000) if large else key(n), partition=(n // 40 if large else n) % 4, on_delivery=done)
         producer.poll(0)
         time.sleep((2 if n % 40 == 39 else 0) if large else 0.01)
     producer.flush(90)
 elif kind == "kafka-python":
     from kafka import KafkaProducer
-    producer = KafkaProducer(bootstrap_servers=brokers.split(","), enable_idempotence=True)
+    producer = KafkaProducer(bootstrap_servers=brokers.split(","), **settings)
     for n in numbers:
-        sent = producer.send("orders", f"{kind} {n}".encode(), partition=n % 4)
+        sent = producer.send("orders", f"{kind} {n}".encode(), key(n), partition=n % 4)
         sent.add_callback(lambda it, n=n: say("ack", "orders", it.partition, it.offset, f"{kind} {n}"))
         sent.add_errback(lambda e, n=n: say("error", f"{kind} {n}", type(e).__name__))
         time.sleep(0.03)
@@ -119,11 +131,11 @@ elif kind == "kafka-python":
 else:
     from aiokafka import AIOKafkaProducer
     async def run():
-        async with AIOKafkaProducer(bootstrap_servers=brokers, enable_idempotence=True) as producer:
+        async with AIOKafkaProducer(bootstrap_servers=brokers, **settings) as producer:
             for n in numbers:
                 def done(it, value=f"{kind} {n}"):
                     say("error", value, repr(it.exception())) if it.exception() else say("ack", "orders", it.result().partition, it.result().offset, value)
-                (await producer.send("orders", f"{kind} {n}".encode(), partition=n % 4)).add_done_callback(done)
+                (await producer.send("orders", f"{kind} {n}".encode(), key(n), partition=n % 4)).add_done_callback(done)
                 await asyncio.sleep(0.03)
     asyncio.run(run())
 """
@@ -135,6 +147,23 @@ consumer.on(consumer.events.GROUP_JOIN, () => console.log('["assigned"]'))
 consumer.on(consumer.events.CRASH, ({ payload }) => console.log(JSON.stringify(['crash', payload.error.message, payload.restart])))
 consumer.subscribe({ topic: 'orders' }).then(() => consumer.run({ eachMessage: async ({ partition, message }) =>
   console.log(JSON.stringify(['got', 'orders', partition, Number(message.offset), String(message.value)])) }))
+"""
+
+NODE_PRODUCER = r"""
+const { Kafka } = require('kafkajs')
+const producer = new Kafka({ brokers: process.argv[1].split(','), logLevel: 0 }).producer({ idempotent: !process.env.DEFAULTS })
+const say = (...line) => console.log(JSON.stringify(line))
+let stops = false
+process.stdin.on('end', () => { stops = true }).resume()
+producer.connect().then(async () => {
+  for (let n = 0; !stops; n++) {
+    const message = { value: `kafkajs ${n}`, partition: n % 4, key: process.env.OVERSIZED && n % 700 == 699 ? Buffer.alloc(2 << 20) : null }
+    await producer.send({ topic: 'orders', messages: [message] }).then(
+      ([it]) => say('ack', 'orders', message.partition, it ? Number(it.baseOffset) : null, message.value), error => say('error', message.value, error.message))
+    await new Promise(resolve => setTimeout(resolve, 10))
+  }
+  process.exit(0)
+})
 """
 
 
@@ -156,6 +185,7 @@ def test():
     }
     members = [Member(kafka, "librdkafka", "orders", partition_assignment_strategy="cooperative-sticky") for _ in range(2)]
     producers = {"java": Program(*java, kafka.bootstrap)}
+    producers["kafkajs"] = Program("node", "-e", NODE_PRODUCER, kafka.bootstrap)
     producers |= {it: Program(*go, f"{it}-produce", kafka.bootstrap) for it in ["franz", "sarama"]}
     for kind in ["librdkafka", "kafka-python", "aiokafka"] + ["large"] * ("large" in sys.argv):
         producers[kind] = Program(sys.executable, "-c", PYTHON, kind, kafka.bootstrap)
@@ -185,14 +215,19 @@ def test():
             time.sleep(random.choice([0.3, 1, 2, 4, 12]))
             cluster.fault(*{"pause": ["resume", node], "isolate": ["heal"], "wipe": ["restart", node, "--wipe"]}.get(kind, ["restart", node]))
             faults.append(kind)
-            if kind == "wipe":
+            is_raise_due = len(faults) % 5 == 0
+            if kind == "wipe" or is_raise_due:
                 cluster.run("status", "--wait", 60)
+            if is_raise_due:
+                kafka.admin.create_partitions([NewPartitions("orders", PARTITIONS << len(faults) // 5)])["orders"].result()
     wrong = []
     for it in producers.values():
         it.process.stdin.close()
     for name, it in producers.items():
         it.stop(70)
-        if it.process.returncode:
+        if it.process.returncode and "oversized" in sys.argv:
+            print(f"{name}'s producer stopped: {open(it.log).read()[-300:]}")
+        elif it.process.returncode:
             wrong.append(f"{name}'s producer died: {open(it.log).read()[-600:]}")
 
     def gotten():
@@ -221,8 +256,10 @@ def test():
     for (partition, offset), value in sorted(log.items()):
         places[value].append((partition, offset))
         name, number = value.split()
-        if last.get((name, partition), -1) >= int(number):
+        if last.get((name, partition), -1) >= int(number) and name not in NOT_IDEMPOTENT:
             wrong.append(f"{value} is repeated or out of order at {partition}/{offset}")
+        if "oversized" in sys.argv and int(number) % 700 == 699 and name != "large":
+            wrong.append(f"{value} is too large, and is stored")
         last[name, partition] = int(number)
     for name, it in producers.items():
         acks, errors = it.all("ack"), it.all("error")
@@ -232,7 +269,8 @@ def test():
         moved = [value for _, p, o, value in acks if not unknown(o) and log.get((p, o)) != value]
         kinds = collections.Counter((why[-60:], value in places) for value, why in errors)
         print(f"{name}: {len(acks)} acknowledged, {len(lost)} lost, {len(moved)} at another offset; errors, and if stored: {dict(kinds)}")
-        wrong += [f"producer {name}: {lost[:3]} {moved[:3]}"] * bool(lost or moved)
+        kept = [value for value, why in errors if "large" in why.lower() and value in places]
+        wrong += [f"producer {name}: {lost[:3]} {moved[:3]} {kept[:3]}"] * bool(lost or moved or kept)
     print(len(faults), "faults:", dict(collections.Counter(faults)), "trims:", len(set(trims)), "wrong:", len(wrong), wrong[:8])
     return bool(wrong)
 

@@ -1,6 +1,6 @@
 """An idempotent librdkafka producer, with its default partitioner, writes keyless records to one topic and keyed ones to another, while
-one node at a time is killed and restarted. No record may be stored twice. `control` sets partitioner=murmur2_random.
-A producer that is stopped by a fatal error is replaced."""
+one node at a time is killed and restarted. No record may be stored twice, and each acknowledged one must be at its place.
+A producer is replaced only if it is stopped for a renumbered batch. `control` sets partitioner=murmur2_random."""
 import collections
 import threading
 import time
@@ -9,11 +9,13 @@ from devcluster import CONTROL, run
 
 
 def check(c):
-    from confluent_kafka import KafkaException, Producer
+    from confluent_kafka import KafkaError, KafkaException, Producer
     east = c.client("east")
     payments, _ = east.create_topic("payments", 12), east.create_topic("audit", 12)
     settings = {"bootstrap.servers": c.brokers("east"), "enable.idempotence": True, "log_level": 0}
     producer, outcomes = Producer(settings | ({"partitioner": "murmur2_random"} if CONTROL else {})), collections.Counter()
+
+    acknowledged = {}
 
     def faults():
         for turn in range(8):
@@ -23,6 +25,22 @@ def check(c):
 
     def note(error, record):
         outcomes[record.topic(), error.name() if error else "ok"] += 1
+        if not error and record.topic() == "payments":
+            acknowledged[record.value()] = (record.partition(), record.offset())
+
+    def require_a_stop_for_renumbering(error):
+        # An error that is raised while callbacks are being served comes inside a SystemError.
+        while isinstance(error, SystemError):
+            error = error.__cause__ or error.__context__
+        [reason] = error.args
+        assert not CONTROL and reason.code() in (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, KafkaError._FATAL), reason
+        if reason.code() == KafkaError._FATAL:
+            try:
+                while producer.poll(1):
+                    pass
+            except (KafkaException, SystemError) as cause:
+                return require_a_stop_for_renumbering(cause)
+            raise AssertionError("the producer was stopped, and did not say why")
 
     thread, n = threading.Thread(target=faults, daemon=True), 0
     thread.start()
@@ -34,19 +52,26 @@ def check(c):
             if n % 200 == 0:
                 producer.produce("audit", "x", f"key {n}", on_delivery=note)
             producer.poll(0)
-        except (KafkaException, SystemError):
-            assert not CONTROL
+        except (KafkaException, SystemError) as error:
+            require_a_stop_for_renumbering(error)
             producer, stops = Producer(settings), stops + 1
         time.sleep(0.001)
     try:
         left = producer.flush(40)
-    except (KafkaException, SystemError):
+    except (KafkaException, SystemError) as error:
+        require_a_stop_for_renumbering(error)
         stops += 1
     print(stops, "producers were stopped")
-    counts = collections.Counter(entry.data for entry in east.session().read(payments))
+    logs = [[entry.data for entry in east.session().read(payments.shard(number))] for number in range(12)]
+    counts = collections.Counter(value for log in logs for value in log)
+    places = {value: (number, offset) for number, log in enumerate(logs) for offset, value in enumerate(log)}
+    lost = sum(value not in places for value in acknowledged)
+    # A repeat of an old batch is acknowledged without an offset.
+    moved = sum(places.get(value) != place for value, place in acknowledged.items() if place[1] is not None)
     twice = sum(count > 1 for count in counts.values())
     print(f"{twice} of {n} payments are stored twice; unflushed {left};", dict(outcomes))
-    return twice
+    print(f"of {len(acknowledged)} that were acknowledged, {lost} are lost and {moved} are elsewhere")
+    return twice or lost or moved or left or not acknowledged
 
 
 run(check, "east", 4)
