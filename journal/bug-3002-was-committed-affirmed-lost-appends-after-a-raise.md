@@ -10,6 +10,6 @@
 
 **Other ways.** Trusting the mark only where every placement is atomic needs no new format. But after a raise from 2 to 4 shards, half of a writer's old transfers would be undecided for good, which stops its restart loop.
 
-**Cost.** Format 7 has a row for each named writer that makes many atomic appends, and a small change for each 512 of them. For an old number under a mark of 0.5, such keys give `Forgotten` until the writer has made another atomic append.
+**Cost.** Format 7 has a row for each named writer that makes many atomic appends, and a small change for each 512 of them. For an old number under a mark of 0.5, such keys give `Forgotten` unless the writer [had passed it after the raise](bug-3621-an-upgrade-stopped-a-writers-restart-loop.md).
 
 **Test.** `a_lost_append_to_two_keys_is_not_called_committed_after_a_raise`. `old_appends_to_keys_that_once_shared_a_shard_are_known_to_be_committed` guards against the other way.

@@ -119,7 +119,7 @@ impl NamedWriter {
         let answers = placements.iter().zip(ends).map(|((from, shards), end)| {
             let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
             if shards.len() > 1 {
-                self.has_atomic(state, number, is_always_atomic(placements))
+                self.has_atomic(state, number, placements)
             } else {
                 has_batched(state, *from..end, number)
             }
@@ -138,14 +138,25 @@ impl NamedWriter {
         if fence == Epoch(0) { Some(false) } else { any_of(self.writer_states.iter().map(in_lane)) }
     }
 
-    fn has_atomic(&self, state: &WriterState, number: u64, is_always_atomic: bool) -> Option<bool> {
-        let through =
-            |it: &WriterState| if is_always_atomic { it.atomics_through } else { it.multiples_through };
+    fn has_atomic(&self, state: &WriterState, number: u64, placements: &[(Epoch, Shards)]) -> Option<bool> {
+        let is_vouched_for = || {
+            self.writer_states.iter().any(|it| number <= it.multiples_through)
+                || self.writer_states.iter().any(|it| number <= it.atomics_through)
+                    && (is_always_atomic(placements) || self.was_passed_while_atomic(number, placements))
+        };
         match state.atomics.binary_search(&number) {
             Ok(_) => Some(true),
             Err(_) if number > state.forgotten_through => Some(false),
-            Err(_) => self.writer_states.iter().any(|it| number <= through(it)).then_some(true),
+            Err(_) => is_vouched_for().then_some(true),
         }
+    }
+
+    /// Whether an opening went past the number, and left no gap, when raises had already parted its keys (BUG-3621).
+    fn was_passed_while_atomic(&self, number: u64, placements: &[(Epoch, Shards)]) -> bool {
+        let parted = placements.iter().rev().take_while(|(_, shards)| shards.len() > 1).last();
+        parted.is_some_and(|&(since, _)| {
+            self.writer_states.iter().any(|it| has_batched(it, since..Epoch(u64::MAX), number) == Some(true))
+        })
     }
 
     /// The lane that decides an append to these shards, of which there is at least one.
@@ -367,5 +378,42 @@ impl Operation for OpenWriter {
         Err(WriterError::Unavailable(
             self.asked.keys().next().copied().unwrap_or(ctx.view.layout.epoch_lane()),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::ClusterId;
+
+    use super::*;
+
+    /// What is known of number 1, whose keys a raise parted in epoch 5, from a lane that release 0.5 has written.
+    fn was_committed(era: u64, gaps: Vec<(u64, u64)>) -> Option<bool> {
+        let busy = WriterState {
+            era: Epoch(era),
+            batched_through: 9000,
+            gaps,
+            forgotten_through: 4000,
+            atomics_through: 8000,
+            ..WriterState::default()
+        };
+        let writer = NamedWriter {
+            id: WriterId { key: 1, incarnation: 1 },
+            layout: Layout::new(2, 2, 100),
+            session: SessionState::new(ClusterId(1)),
+            writer_states: vec![WriterState::default(), busy],
+            ownership: Ownership::Own { committed_through: 0, overrules: 0 },
+            next_number: 9001,
+            accounted_through: Arc::default(),
+        };
+        let shards = |count| Shards::from_iter((0..count).map(Shard));
+        writer.was_committed_here_among(1, &[(Epoch(0), shards(1)), (Epoch(5), shards(2))])
+    }
+
+    /// BUG-3621 and BUG-3002.
+    #[test]
+    fn an_old_mark_counts_for_a_number_that_its_writer_passed_after_the_raise() {
+        assert_eq!(was_committed(5, Vec::new()), Some(true));
+        assert_eq!([was_committed(0, Vec::new()), was_committed(5, vec![(1, 8500)])], [None; 2]);
     }
 }
