@@ -8,7 +8,7 @@
 
 **Fix.** A lane refuses every Kafka producer that was born before the restore, with `PRODUCER_FENCED`, as it does an earlier idempotency key. A later epoch does not help, since clients resend their batches under it.
 
-**The cost.** Idempotent producers must be restarted after a restore. A broker whose clock is behind the restoring machine's gives ids that are refused until it has caught up. A lane's state has a new field.
+**The cost.** Idempotent producers must be restarted after a restore. A lane's state has a new field.
 
 **What remains.** The SDK's sequenced runs may have any id, so their age is unknown. As documented, a lane does not know their repeats through a restore.
 

@@ -10,6 +10,7 @@ pub struct Topology {
     layout: Layout,
     nodes: Vec<NodeInfo>,
     lanes: Vec<Route>,
+    restores: u32,
 }
 
 impl Client {
@@ -21,6 +22,7 @@ impl Client {
             layout: self.cluster().layout().of(self.origin()),
             nodes: routes.nodes.iter().filter(|node| !machine.has_lost(node.id)).cloned().collect(),
             lanes: routes.lanes.clone(),
+            restores: routes.restores,
         }
     }
 }
@@ -29,6 +31,12 @@ impl Topology {
     /// The region's nodes, but for those that the client cannot reach.
     pub fn nodes(&self) -> &[NodeInfo] {
         &self.nodes
+    }
+
+    /// For [`ProducerId::after_restores`](crate::ProducerId::after_restores). None until the region has placed its lanes.
+    #[doc(hidden)]
+    pub fn restores(&self) -> Option<u32> {
+        (!self.lanes.is_empty()).then_some(self.restores)
     }
 
     /// A node that is dead, hung or drained soon holds none.

@@ -95,7 +95,8 @@ pub async fn begin(
         ApiKey::ApiVersions => list_versions(&request),
         ApiKey::Fetch => return Ok(ready(fetcher.fetch(caller, &request).await).boxed_local()),
         ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
-        ApiKey::InitProducerId => request.answer(&caller.broker.producer_ids.issue(request.decode()?)),
+        ApiKey::InitProducerId => request
+            .answer(&caller.broker.producer_ids.issue(&caller.client().await?, request.decode()?).await?),
         ApiKey::Metadata => {
             request.answer(&metadata::describe(caller, request.decode()?, &request.header).await?)
         }

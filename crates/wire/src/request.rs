@@ -423,6 +423,8 @@ pub struct Routes {
     pub max_entry_bytes: Option<u32>,
     /// The regions in the node's cluster file. Only clients are told them.
     pub region_names: Vec<String>,
+    /// For [`ProducerId::after_restores`](crate::ProducerId::after_restores).
+    pub restores: u32,
 }
 
 impl Routes {

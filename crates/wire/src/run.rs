@@ -53,6 +53,16 @@ impl ProducerId {
         let second = born.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
         Self(u64::from(second) << 31 | u64::from(unique % (1 << 31)))
     }
+
+    /// The id as a gateway issues it in a region that has been restored so often. Its top three bits then tell it from those of
+    /// the histories before, whatever any clock said. As a second of birth, they would be after 2055.
+    pub fn after_restores(self, restores: u32) -> Self {
+        const SHIFT: u32 = 60;
+        match restores {
+            0 => self,
+            _ => Self((self.0 % (1 << SHIFT)) | (u64::from(5 + restores % 3) << SHIFT)),
+        }
+    }
 }
 
 /// A run's place among all that its producer sends to its shard.

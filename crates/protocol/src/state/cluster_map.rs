@@ -258,6 +258,9 @@ pub(crate) struct ClusterMap {
     /// The retired regions of which the survivors have once agreed that no more will turn up.
     #[wire(since = 7)]
     pub written_off: BTreeSet<Origin>,
+    /// How often the region has been restored from a bucket. It is zero if an older release made the last restore.
+    #[wire(since = 7)]
+    pub restores: u32,
 }
 
 /// Who decided to go on without a node.
@@ -413,6 +416,7 @@ impl ClusterMap {
             outage: None,
             max_entry_bytes: Some(cluster.max_entry_bytes),
             region_names: Vec::new(),
+            restores: self.restores,
         }
     }
 }

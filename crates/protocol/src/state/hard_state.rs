@@ -79,12 +79,14 @@ impl HardState {
         promised: ControllerEpoch,
         region_uuids: RegionUuids,
         retired: BTreeSet<Origin>,
+        restores: u32,
     ) -> Bytes {
         let map = ClusterMap {
             version: MapVersion { controller_epoch: promised, number: 1 },
             ancestry: Ancestry::without_ancestors(promised),
             region_uuids,
             retired,
+            restores,
             ..ClusterMap::default()
         };
         Self { promised, map, ..Self::default() }.to_versioned_bytes(STORE_FORMAT)

@@ -46,9 +46,9 @@ pub(crate) struct Producers {
     /// The table's own time, as last logged. It counts only time that a head saw pass, so a wrong wall clock cannot
     /// have a producer forgotten early.
     pub clock_ms: u64,
-    /// The lowest id of a producer that was born since the region was last restored.
+    /// As in [the map](super::ClusterMap::restores).
     #[wire(since = 7)]
-    first_since_restore: Option<ProducerId>,
+    restores: u32,
     /// The highest id of each token's rows that have been swept. Tokens choose their own ids, so none may speak for another.
     #[wire(since = 7)]
     swept: BTreeMap<Principal, ProducerId>,
@@ -93,9 +93,9 @@ impl ProducedRun {
 
 impl Producers {
     /// The table after a restore, which has forgotten every producer that was born by then.
-    pub fn restored(wall_ms: u64) -> Self {
-        let id = |unique| Some(ProducerId::new(UNIX_EPOCH + Duration::from_millis(wall_ms), unique));
-        Self { forgotten: id(u32::MAX), first_since_restore: id(0), ..Self::default() }
+    pub fn restored(wall_ms: u64, restores: u32) -> Self {
+        let newest = ProducerId::new(UNIX_EPOCH + Duration::from_millis(wall_ms), u32::MAX);
+        Self { forgotten: Some(newest), restores, ..Self::default() }
     }
 
     /// Whether it is full, though it has just been swept.
@@ -116,8 +116,9 @@ impl Producers {
         let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
         let forgotten = self.forgotten.max(self.swept.get(&run.principal).copied());
         let may_be_forgotten = is_recreated || Some(producer) <= forgotten;
-        // Brokers give their producers ids by the time, but the SDK's callers may choose any.
-        let predates_restore = batch.last_entries.is_some() && Some(producer) < self.first_since_restore;
+        // Brokers mark the ids that they issue, but the SDK's callers may choose any.
+        let predates_restore =
+            batch.last_entries.is_some() && producer.after_restores(self.restores) != producer;
         let expected = match self.rows.get(&run.key()) {
             None if predates_restore => return Err(Refusal::ProducerPredatesRestore),
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
@@ -347,15 +348,18 @@ mod tests {
         assert_eq!(offer_part(table, run(1, 0, 0), kafka_batch(0, 70, 1), 0), Err(Refusal::Repeated(None)));
     }
 
-    /// BUG-3153.
+    /// BUG-3153 and BUG-3632. The restore's clock says 9 s, and the brokers' are behind it or ahead.
     #[test]
     fn a_kafka_producer_from_before_a_restore_is_refused_under_every_epoch() {
-        let table = &mut Producers::restored(9000);
-        let born = |second| ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5).0;
-        let mut offer =
-            |second, epoch| offer_part(table, run(born(second), epoch, 0), kafka_batch(0, 10, 1), 0);
-        assert_eq!([offer(8, 0), offer(8, 1)], [Err(Refusal::ProducerPredatesRestore); 2]);
-        assert_eq!(offer(9, 0), Ok(()));
+        let table = &mut Producers::restored(9000, 2);
+        for (second, epoch) in [(8, 0), (8, 1), (3600, 0)] {
+            let id = ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5);
+            let offer = |restores| {
+                offer_part(table, run(id.after_restores(restores).0, epoch, 0), kafka_batch(0, 10, 1), 0)
+            };
+            let refused = Err(Refusal::ProducerPredatesRestore);
+            assert_eq!([0, 1, 2].map(offer), [refused, refused, Ok(())]);
+        }
     }
 
     /// BUG-3062.
@@ -418,7 +422,9 @@ mod tests {
     fn a_producer_goes_on_in_a_new_topic_of_the_same_name_and_after_a_restore() {
         let successor = TopicId::of("orders").unwrap().incarnation(1).shard(0);
         let born = |second| ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5).0;
-        for (mut table, shard) in [(Producers::default(), successor), (Producers::restored(9000), Shard(0))] {
+        for (mut table, shard) in
+            [(Producers::default(), successor), (Producers::restored(9000, 1), Shard(0))]
+        {
             // BUG-2660.
             let second = ProducedRun { shard, ..run(born(9), 0, 40) };
             assert_eq!(
@@ -429,7 +435,7 @@ mod tests {
             assert_eq!([offer(30), offer(30)], [Ok(()), Err(Refusal::Repeated(Some(stamp(30))))]);
             assert_eq!([offer(20), offer(50)], [Err(Refusal::OutOfSequence { expected: 40 }); 2]);
         }
-        let later = offer(&mut Producers::restored(9000), run(born(10), 0, 30), 0);
+        let later = offer(&mut Producers::restored(9000, 1), run(born(10), 0, 30), 0);
         assert_eq!(later, Err(Refusal::OutOfSequence { expected: 0 }));
     }
 

@@ -265,3 +265,31 @@ fn callers_share_a_barrier_but_never_one_that_began_before_them() {
     });
     assert_eq!(asked.count(), 2 * 3, "each of two barriers asks each node once");
 }
+
+/// BUG-3632.
+#[test]
+fn after_each_restore_a_lane_takes_only_the_ids_that_gateways_now_issue() {
+    let mut shape = Shape::plain(1);
+    shape.tuning.upload_after = SECOND;
+    let mut work = sennit_sim::Restores::new(shape, 2, 1);
+    for restores in 1..=2 {
+        work.run_in(EAST, async |session| session.append(1, "backed up").await.unwrap());
+        work.world.run_for(10 * SECOND);
+        work.restore(EAST);
+        work.run_in(EAST, async move |session| {
+            let produce = async |restores| {
+                let sequence =
+                    RecordSequence { producer: ProducerId(1).after_restores(restores), epoch: 0, first: 0 };
+                let batch = sennit::ProducerBatch {
+                    first: 0,
+                    entries: LENGTH,
+                    digest: 0,
+                    last_entries: Some((0, 0)),
+                };
+                session.append_run(numbered_run(0).sequenced(sequence).part_of(batch)).await
+            };
+            assert_eq!(produce(restores - 1).await, Err(Refusal::ProducerPredatesRestore.into()));
+            produce(session.client().topology().restores().unwrap()).await.unwrap();
+        });
+    }
+}

@@ -443,6 +443,12 @@ impl Restore {
         copier.finish(stream, self.points_with(stream, point), overtaken)
     }
 
+    /// How many restores the cluster will have been through, with this one.
+    fn restores(&self) -> u32 {
+        let earlier = self.backup.manifests.iter().flat_map(|it| it.restore_points.values()).map(Vec::len);
+        earlier.max().unwrap_or(0) as u32 + 1
+    }
+
     /// The stream's earlier restore points, and then this one.
     fn points_with(&self, stream: Stream, mut point: RestorePoint) -> Vec<RestorePoint> {
         point.end = point.end.max(point.kept);
@@ -558,7 +564,7 @@ impl Restore {
             keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
             retention,
             tags: TagLog::having_forgotten(newest),
-            producers: Producers::restored(self.wall_ms),
+            producers: Producers::restored(self.wall_ms, self.restores()),
             name_owners: NameOwners::restored(manifest.name_owners.as_ref()),
             catalogue: manifest.catalogue.as_logged_by_all(local.origin, self.backup.regions().len() as u8),
             archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
@@ -605,6 +611,7 @@ impl Restore {
             ControllerEpoch::of(self.generation),
             self.region_uuids,
             retired,
+            self.restores(),
         ));
         for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
             let mut state = self.state(local, streams);
