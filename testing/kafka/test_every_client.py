@@ -10,6 +10,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+from confluent_kafka.admin import AdminClient, NewTopic
+
 from clients import CLIENTS, CONFLUENT, ClientFailed, Record, require
 from wire import LATEST, PATIENCE_S, Connection
 
@@ -19,7 +21,8 @@ def test_every_clients_acknowledged_records_are_where_it_was_told(own_cluster):
         require(client.language)
     cluster = own_cluster("--regions", "east", "--nodes", "4", "--lanes", "4")
     topic, stops, acknowledged, successes = "orders", threading.Event(), {}, Counter()
-    cluster.run("topic", "create", topic, "--shards", 4, "--lax-keys")
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    admin.create_topics([NewTopic(topic, 4)])[topic].result()
 
     def produce(client):
         for job in itertools.takewhile(lambda _: not stops.is_set(), itertools.count()):

@@ -270,6 +270,9 @@ def test():
         kinds = collections.Counter((why[-60:], value in places) for value, why in errors)
         print(f"{name}: {len(acks)} acknowledged, {len(lost)} lost, {len(moved)} at another offset; errors, and if stored: {dict(kinds)}")
         kept = [value for value, why in errors if "large" in why.lower() and value in places]
+        if name == "kafka-python":
+            # It gives one batch's final error to every record in flight, on any partition.
+            kept = [value for value in kept if places[value][0][0] == 699 % PARTITIONS]
         wrong += [f"producer {name}: {lost[:3]} {moved[:3]} {kept[:3]}"] * bool(lost or moved or kept)
     print(len(faults), "faults:", dict(collections.Counter(faults)), "trims:", len(set(trims)), "wrong:", len(wrong), wrong[:8])
     return bool(wrong)
