@@ -6,8 +6,8 @@
 
 **The cause.** A member counted as in use only once the request had locked it, which follows the waits for its body, its topic and its context.
 
-**The fix.** It is in use from the arrival of a request until that ends.
+**The fix.** It is in use from the arrival of a request until that ends, but for the wait for its body (BUG-3614).
 
 **The cost.** None.
 
-**The test.** `a_member_is_not_idle_while_its_commit_waits`.
+**The test.** `a_member_is_idle_while_its_commit_awaits_its_own_body_but_not_while_it_awaits_its_context`.

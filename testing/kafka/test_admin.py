@@ -2,6 +2,7 @@
 
 import json
 import time
+from subprocess import CalledProcessError
 
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
@@ -214,3 +215,12 @@ def test_partitions_are_added(admin):
     # Kafka's brokers hear of a change a moment after it is acknowledged.
     poll_until(lambda: BINARY or len(admin.list_topics(name).topics[name].partitions) == 6)
     assert len(admin.list_topics(name).topics[name].partitions) == 6
+
+
+def test_a_topic_that_dev_creates_on_first_use_is_lax(cluster):
+    """BUG-3544. Only a lax topic refuses a read by key."""
+    topic = new_name()
+    Producer({"bootstrap.servers": cluster.bootstrap()}).list_topics(topic, PATIENCE_S)
+    assert cluster.read(topic) == []
+    with pytest.raises(CalledProcessError):
+        cluster.run("read", "--topic", topic, "--key", "ann")

@@ -606,7 +606,7 @@ pub enum GroupError {
          to go on without them, reset the group to `oldest`, which may repeat entries"
     )]
     Trimmed { region: String },
-    #[error("the group could not be described, moved or reset in time")]
+    #[error("the group could not be described, moved, reset or heard from in time")]
     TimedOut,
     #[error("the group has a live member; stop it, wait three seconds, and delete the group again")]
     Active,

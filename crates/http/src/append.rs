@@ -20,7 +20,7 @@ use crate::repeated::Repeated;
 use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
 /// A body no longer than this is read without a permit. The limit on connections bounds those.
-const SMALL_BODY_BYTES: u64 = 32 << 10;
+pub const SMALL_BODY_BYTES: u64 = 32 << 10;
 
 #[derive(Deserialize)]
 pub struct AppendQuery {

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
+use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, try_join_all};
 use ring::digest::{SHA256, digest};
 use sennit::json::EntryJson;
@@ -71,8 +72,15 @@ impl Slot {
     }
 }
 
-/// Keeps a member from counting as idle, from a request's arrival until it ends in any way.
+/// Keeps a member from counting as idle, while the node works on one of its requests.
 struct InUse(Arc<Slot>);
+
+impl InUse {
+    fn new(slot: Arc<Slot>) -> Self {
+        slot.usage.lock().requests += 1;
+        Self(slot)
+    }
+}
 
 impl Drop for InUse {
     fn drop(&mut self) {
@@ -321,6 +329,14 @@ pub async fn commit(
         (None, None) => None,
         (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization().grants.append).await?),
     };
+    // A caller that has stopped sending may be dead, so only bytes that arrive keep its member from counting as idle.
+    let slot = in_use.map(|in_use| Arc::downgrade(&in_use.0));
+    let body = match slot.clone() {
+        Ok(slot) if body.size_hint().upper().is_none_or(|bytes| bytes > append::SMALL_BODY_BYTES) => {
+            Body::from_stream(body.into_data_stream().inspect(move |_| drop(slot.upgrade().map(InUse::new))))
+        }
+        _ => body,
+    };
     let (data, _permit) = append::read_body(&caller, body, false).await?;
     if shards.is_none() && !(data.is_empty() && metadata.is_empty()) {
         return Err(Problem::bad_request("a result needs shards or a topic"));
@@ -331,7 +347,7 @@ pub async fn commit(
         metadata: metadata.clone(),
         sha256: digest(&SHA256, &data).as_ref().into(),
     });
-    let in_use = in_use?;
+    let in_use = InUse::new(slot?.upgrade().ok_or_else(unknown_member)?);
     let mut hosted = in_use.0.hosted.lock().await;
     if batch != hosted.batch {
         return Err(Problem::new(
@@ -369,9 +385,7 @@ pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Res
 fn find(caller: &HttpCaller, name: GroupPath<(String, String)>) -> Result<InUse, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
     let slot = caller.state.members.0.lock().get(&(caller.authorization().fingerprint, group, id)).cloned();
-    let slot = slot.ok_or_else(unknown_member)?;
-    slot.usage.lock().requests += 1;
-    Ok(InUse(slot))
+    slot.map(InUse::new).ok_or_else(unknown_member)
 }
 
 fn unknown_member() -> Problem {

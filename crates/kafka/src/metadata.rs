@@ -10,7 +10,7 @@ use kafka_protocol::messages::metadata_response::{
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, RequestHeader, TopicName};
 use kafka_protocol::protocol::StrBytes;
 use ring::digest::{SHA256, digest};
-use sennit::{Client, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
+use sennit::{Client, NewTopic, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
 use sennit_gateway::KAFKA_GROUPS_TOPIC;
 
 use crate::broker::Caller;
@@ -90,7 +90,11 @@ async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Re
         return Ok(Listed { name: name.into(), shards: vec![first] });
     }
     let found = match client.topic(name).await {
-        Err(TopicError::Unknown(_)) if may_create => client.create_topic(name, CREATED_PARTITIONS).await,
+        Err(TopicError::Unknown(_)) if may_create => {
+            client
+                .create_topic_from(NewTopic { strict_keys: false, ..NewTopic::new(name, CREATED_PARTITIONS) })
+                .await
+        }
         found => found,
     };
     Ok(Listed::of(&found?))

@@ -125,21 +125,36 @@ async fn a_member_that_gives_way_to_another_token_leaves_its_group() {
     eventually(async || success(admin.get("/v1/groups/billing")).await["members"][0].is_null()).await;
 }
 
-/// BUG-3026. The second member was used later than the first, so its leaving shows that the first has waited long enough.
+/// BUG-3026 and 3614. The second member was used later than the first, so its leaving shows that the first has waited long
+/// enough. That one's commit waits for an entry that never comes.
 #[tokio::test]
-async fn a_member_is_not_idle_while_its_commit_waits() {
-    let (fixture, token) = node_and_hog("all", "all").await;
-    let port = Port::of(&fixture, "east-1", &token);
+async fn a_member_is_idle_while_its_commit_awaits_its_own_body_but_not_while_it_awaits_its_context() {
+    let fixture = Fixture::secure(&[("east", 1), ("far", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
     success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
-    let join =
-        |group| success(port.request(Method::POST, &format!("/v1/groups/{group}/members?topic=orders")));
-    let member = join("billing").await["member"].as_str().unwrap().to_owned();
-    let request = format!("POST /v1/groups/billing/members/{member}/commit?batch=7&shards=0");
-    let mut commit = Raw::http(&fixture, &token, &request, 1).await;
-    join("idle").await;
-    eventually(async || success(port.get("/v1/groups/idle")).await["members"][0].is_null()).await;
-    commit.write(b"x").await;
-    assert_eq!(commit.status().await, 409, "the member should be there, and know of no such batch");
+    let mut context: sennit::Context = success(Port::ready(&fixture, "far-1").await.append("shards=0", ""))
+        .await["context"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap();
+    let far = sennit::Origin(1);
+    context.seen[far] = sennit::Stamp::new(sennit::Epoch(1 << 30), 1, sennit_wire::Lane(0), far);
+    let join = async |group| {
+        let joined =
+            success(port.request(Method::POST, &format!("/v1/groups/{group}/members?topic=orders"))).await;
+        format!(
+            "POST /v1/groups/{group}/members/{}/commit?batch=7&shards=0",
+            joined["member"].as_str().unwrap()
+        )
+    };
+    let _waiting =
+        Raw::http(&fixture, &fixture.admin, &format!("{}&context={context}", join("billing").await), 0).await;
+    let mut paused = Raw::http(&fixture, &fixture.admin, &join("paused").await, 1).await;
+    eventually(async || success(port.get("/v1/groups/paused")).await["members"][0].is_null()).await;
+    assert!(success(port.get("/v1/groups/billing")).await["members"][0].is_object());
+    paused.write(b"x").await;
+    assert_eq!(paused.status().await, 404);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod catching_up;
 mod expiry;
 mod places;
+mod steering;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,6 +42,10 @@ impl Shop {
 
     fn in_world(mut world: World) -> Self {
         world.await_health();
+        Self::in_healthy_world(world)
+    }
+
+    fn in_healthy_world(mut world: World) -> Self {
         let clerks = world.regions().into_iter().map(|region| world.new_process(region)).collect();
         let mut shop = Self { world, clerks, orders: Vec::new() };
         shop.run(EAST, async |client| client.create_topic("orders", 4).await.unwrap());

@@ -96,7 +96,7 @@ impl MemberCore {
         let commit = Commit {
             member: self.id,
             generation: self.log.generation,
-            start: self.stored_row().start(),
+            start: Some(self.stored_row().start()),
             place,
         };
         result.entry.clone().with_header(COMMIT_HEADER, &commit.format(self.log_shard)).encode()
@@ -132,9 +132,10 @@ impl MemberCore {
                 }
                 AppendState::Unsent => {
                     let (shards, payload) = (&commit.shards, &commit.payload);
+                    // G7. Another region fences this member by waiting for its lease to end. It may be one that was added
+                    // while the member was paused.
                     let conditions = Conditions::new().guard(PLAN_TAG).unless_changed(&self.log.bookmark());
-                    // G7. Another region fences this member by waiting for its lease to end.
-                    let conditions = if client.view.origins > 1 { conditions.leased() } else { conditions };
+                    let conditions = conditions.leased();
                     match client.submit_if(now, &self.session, shards, payload, &conditions) {
                         Ok(pending) => AppendState::Sent(pending),
                         Err(full) => {

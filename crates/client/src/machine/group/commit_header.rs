@@ -1,4 +1,4 @@
-//! The value of a commit's header: `MEMBER@LOG GENERATION/START PLACE`. A start at the beginning is left out, with its slash.
+//! The value of a commit's header: `MEMBER@LOG GENERATION/START PLACE`. Before format 7 it had no start, and no slash.
 
 use sennit_wire::{Bookmark, Shard};
 
@@ -10,14 +10,14 @@ use crate::machine::MAX_STORED_PLACES;
 pub struct Commit {
     pub member: MemberId,
     pub generation: u64,
-    pub start: StartId,
+    pub start: Option<StartId>,
     pub place: Bookmark,
 }
 
 impl Commit {
     pub fn format(&self, log: Shard) -> String {
         let Self { member, generation, start, place } = self;
-        let start = if *start == StartId::BEGINNING { String::new() } else { format!("/{:x}", start.0) };
+        let start = start.map_or(String::new(), |start| format!("/{:x}", start.0));
         format!("{member}@{:x} {generation}{start} {place}", log.0)
     }
 
@@ -25,11 +25,14 @@ impl Commit {
         let (member, rest) = text.split_once(' ')?;
         let member = member.split_once('@').map_or(member, |(member, _)| member);
         let (generation, place) = rest.split_once(' ')?;
-        let (generation, start) = generation.split_once('/').unwrap_or((generation, "0"));
+        let (generation, start) = match generation.split_once('/') {
+            Some((generation, start)) => (generation, Some(StartId(u32::from_str_radix(start, 16).ok()?))),
+            None => (generation, None),
+        };
         Some(Self {
             member: MemberId(u64::from_str_radix(member, 16).ok()?),
             generation: generation.parse().ok()?,
-            start: StartId(u32::from_str_radix(start, 16).ok()?),
+            start,
             place: Bookmark::parse_up_to(place, MAX_STORED_PLACES)?,
         })
     }

@@ -82,6 +82,17 @@ impl Forks {
         lowest
     }
 
+    /// The places at which the group was created, or was reset before format 7. There are none if any may have been dropped.
+    pub fn roots(&self) -> impl Iterator<Item = &Bookmark> {
+        let has_all = self.forks.len() < MAX_FORKS;
+        self.forks.iter().filter(move |it| has_all && it.parent.is_none()).map(|it| &it.places.0)
+    }
+
+    /// Regions that have parted may repeat each other from here on, too.
+    pub fn rewind_to(&mut self, places: &Bookmark) {
+        self.forks.iter_mut().for_each(|fork| fork.places.0.rewind_to(places));
+    }
+
     /// The places at the newest fork.
     pub fn newest(&self) -> Option<&Bookmark> {
         self.forks.first().map(|it| &it.places.0)

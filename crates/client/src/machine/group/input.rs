@@ -8,7 +8,7 @@ use super::lazy_reader::LazyReader;
 use super::log::MemberId;
 use super::{Delivered, Input, MemberCore, SESSION_TIMEOUT};
 use crate::machine::{ClientCore, Entry, Start, Until};
-use crate::{GroupError, TopicError};
+use crate::{GroupError, ReadError, TopicError};
 
 impl MemberCore {
     /// Up to `limit` entries, and at least one. None is the end, which comes only with [`Until::End`].
@@ -48,7 +48,7 @@ impl MemberCore {
         }
         let entries = ready!(self.poll_input(client, now, waker, limit))?;
         if entries.is_empty() {
-            return if self.is_all_attended() { Poll::Ready(Ok(None)) } else { Poll::Pending };
+            return self.poll_end(client, now).map_ok(|()| None);
         } else if !matches!(self.work, Delivered::Uncommitted(_)) {
             self.work = Delivered::Uncommitted(None);
         }
@@ -75,7 +75,7 @@ impl MemberCore {
         }
         if self.input.is_none() {
             // G2.
-            if self.leadership.wants_places {
+            if self.leadership.wants_places || self.trimmed_at.is_some_and(|at| self.echoed_at <= at) {
                 return Poll::Pending;
             }
             let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.reached());
@@ -110,8 +110,11 @@ impl MemberCore {
                     && start.unread_home(entry).is_some_and(|home| self.shards.binary_search(&home).is_ok())
             };
             match fetched.and_then(|()| reader.take_up_to(limit, &mut entries)) {
-                Ok(()) if entries.is_empty() => return Poll::Ready(Ok(entries)),
                 Ok(()) => {
+                    self.trimmed_at = None;
+                    if entries.is_empty() {
+                        return Poll::Ready(Ok(entries));
+                    }
                     entries.retain(is_mine);
                     if let Some(first) = entries.first_mut() {
                         began.take().inspect(|began| first.mark_unless_after(*began, &self.given));
@@ -127,6 +130,12 @@ impl MemberCore {
                     }
                 }
                 Err(error) if error.is_retryable() && self.options.until == Until::Forever => {}
+                // A member that was paused may have yet to read that its successor committed those entries.
+                Err(ReadError::Trimmed { .. }) if self.trimmed_at.is_none() => {
+                    self.trimmed_at = Some(now);
+                    self.lose_work(client);
+                    return Poll::Pending;
+                }
                 Err(error) => break GroupError::from(error),
             }
         };
@@ -156,6 +165,21 @@ impl MemberCore {
         };
         self.has_whole_classes = self.has_whole_classes || look();
         if self.has_whole_classes { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// A member with an end waits to hear from the other shards' owners. In an outage it gives up, as a reader with an end does.
+    fn poll_end(&mut self, client: &mut ClientCore, now: Time) -> Poll<Result<(), GroupError>> {
+        if self.is_all_attended() {
+            return Poll::Ready(Ok(()));
+        }
+        let since = self.unheard_since.filter(|_| self.options.until == Until::End);
+        let deadline = since.map(|since| since + client.view.tuning.timeout);
+        if !deadline.is_some_and(|deadline| client.ctx(self.mailbox, now).has_come(deadline)) {
+            return Poll::Pending;
+        }
+        self.unheard_since = Some(now);
+        self.rewind(client);
+        Poll::Ready(Err(GroupError::TimedOut))
     }
 
     fn is_all_attended(&self) -> bool {

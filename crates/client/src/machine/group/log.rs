@@ -15,7 +15,7 @@
 //! All regions' commits and plans are merged into the group's [`Progress`]. Owners count only in
 //! the region whose plan names them, and only while that [has the group](super::home).
 //! Plans and commits of an earlier generation, which another region can still send,
-//! count for nothing.
+//! move no place. But after a reset, their claims and their overlaps still count.
 //!
 //! Regions that create a group in a split may give it different topics. The list of names that sorts first wins, and the other's plans are ignored.
 //!
@@ -33,13 +33,13 @@ use std::time::SystemTime;
 use bytes::Bytes;
 pub use sennit_wire::COMMIT_HEADER;
 use sennit_wire::{
-    Bookmark, GroupLife, Origin, PerOrigin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference,
-    is_ascending,
+    Bookmark, GroupLife, MAX_ORIGINS, Origin, PerOrigin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire,
+    difference, is_ascending,
 };
 
 use super::PLAN_TAG;
 use super::commit_header::Commit;
-use super::home::Claim;
+use super::home::{Claim, Home};
 use super::lazy_reader::LazyReader;
 use super::places::{Places, StartId};
 use super::progress::{Progress, StoredProgress};
@@ -160,7 +160,46 @@ pub struct Assignment {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Appendix {
     notes: Notes,
-    progress: Trailing<StoredProgress>,
+    /// None in a plan that was stored before format 7.
+    summary: Trailing<Option<Summary>>,
+}
+
+/// What a plan repeats of all regions' work, since a log is loaded from any region's plan.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+struct Summary {
+    progress: StoredProgress,
+    resets: Resets,
+    rosters: BTreeMap<Origin, Roster>,
+}
+
+/// The members in another region's last plan.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+struct Roster {
+    owners: Vec<(MemberId, Ranges)>,
+    hosts: BTreeMap<MemberId, Host>,
+}
+
+/// Those since the group was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+struct Resets {
+    count: u64,
+    /// That of the claim under which the last was made.
+    term: u64,
+}
+
+/// Whether the members are few enough, and give none of these shards two owners, nor any other shard one.
+fn are_members_sound(
+    owners: &[(MemberId, Ranges)],
+    hosts: &BTreeMap<MemberId, Host>,
+    shards: &Ranges,
+) -> bool {
+    let mut owned: Ranges = owners.iter().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
+    owned.sort_unstable();
+    owners.len().max(hosts.len()) <= MAX_MEMBERS
+        && hosts.values().all(Host::is_sound)
+        && owners.iter().all(|(_, ranges)| is_ascending(ranges))
+        && is_ascending(&owned)
+        && difference(&owned, shards).is_empty()
 }
 
 /// What hellos and skips have said, and is still of use.
@@ -174,6 +213,10 @@ pub struct Notes {
 impl Assignment {
     fn notes(&self) -> &Notes {
         &self.appendix.0.notes
+    }
+
+    fn summary(&self) -> Option<&Summary> {
+        self.appendix.0.summary.0.as_ref()
     }
 
     fn terms(&self, stamp: Stamp) -> Terms {
@@ -194,19 +237,16 @@ impl Assignment {
         shards.iter().any(|shard| self.as_of.0.shards == [(*shard, *shard)])
     }
 
-    /// Whether it has a place for each shard of its topics, and gives none of those two owners, nor any other shard one.
+    /// Whether it has a place for each shard of its topics, and all that it says is bounded.
     fn is_sound(&self) -> bool {
         let Some(shards) = parse_topics(&self.topics).as_deref().map(possible_shards) else { return false };
-        let mut owned: Ranges = self.owners.iter().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
-        owned.sort_unstable();
+        let is_sound = |(region, roster): (&Origin, &Roster)| {
+            usize::from(region.0) < MAX_ORIGINS && are_members_sound(&roster.owners, &roster.hosts, &shards)
+        };
         self.places.0.shards == shards
-            && self.owners.len().max(self.notes().hosts.len()) <= MAX_MEMBERS
-            && self.notes().hosts.values().all(Host::is_sound)
+            && are_members_sound(&self.owners, &self.notes().hosts, &shards)
             && self.notes().skips.len() <= MAX_SKIPS
-            && self.appendix.0.progress.0.is_sound()
-            && self.owners.iter().all(|(_, ranges)| is_ascending(ranges))
-            && is_ascending(&owned)
-            && difference(&owned, &shards).is_empty()
+            && self.summary().is_none_or(|it| it.progress.is_sound() && it.rosters.iter().all(is_sound))
     }
 }
 
@@ -248,6 +288,9 @@ pub struct GroupState {
     pub owners: Owners,
     pub terms: Terms,
     pub notes: Notes,
+    /// Those of the other regions that may work.
+    rosters: BTreeMap<Origin, Roster>,
+    resets: Resets,
     /// False once a plan of its home has left no member there, without asking for the group.
     pub is_attended: bool,
     /// The region and time of the last record.
@@ -263,6 +306,8 @@ impl GroupState {
             owners: Owners::new(),
             terms,
             notes: Notes::default(),
+            rosters: BTreeMap::new(),
+            resets: Resets::default(),
             is_attended: false,
             last_active: None,
         }
@@ -271,8 +316,57 @@ impl GroupState {
     fn of(plan: &Assignment, here: Origin, stamp: Stamp) -> Self {
         let (terms, topics) = (plan.terms(stamp), parse_topics(&plan.topics).expect("the names are sound"));
         let author = (stamp.origin(), terms.claim.home);
-        let progress = Progress::load(here, topics, author, &plan.places.0, &plan.appendix.0.progress.0);
-        Self { notes: plan.notes().clone(), ..Self::new(&plan.topics, progress, terms) }
+        let load = |stored: &_| Progress::load(here, topics.clone(), author, &plan.places.0, stored);
+        let (progress, resets) = match plan.summary() {
+            Some(summary) => (load(&summary.progress), summary.resets),
+            None => {
+                let start = plan.terms.0.as_ref().and_then(|terms| terms.legacy_start(&plan.places.0));
+                (load(&StoredProgress::legacy(topics.clone(), start)), Resets::default())
+            }
+        };
+        Self { notes: plan.notes().clone(), resets, ..Self::new(&plan.topics, progress, terms) }
+    }
+
+    /// The same for the plan that a log is loaded from. The other regions' last plans may be among what that stands for.
+    fn loaded_from(plan: &Assignment, here: Origin, stamp: Stamp) -> Self {
+        let mut state = Self::of(plan, here, stamp);
+        state.rosters = plan.summary().map(|it| it.rosters.clone()).unwrap_or_default();
+        if let Some(own) = state.rosters.remove(&here) {
+            state.set_members(own);
+        }
+        state
+    }
+
+    fn set_members(&mut self, Roster { owners, hosts }: Roster) {
+        self.owners = owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
+        self.notes.hosts = hosts;
+    }
+
+    fn drop_members_that_may_not_work(&mut self, here: Origin) {
+        self.rosters.retain(|region, _| self.terms.claim.lets_work(*region));
+        if !self.terms.claim.lets_work(here) {
+            self.owners.clear();
+        }
+    }
+
+    /// Whether only resets have come since that generation. After a deletion, nothing of it counts.
+    fn was_reset_since(&self, generation: u64, present: u64) -> bool {
+        (present.saturating_sub(self.resets.count)..present).contains(&generation)
+    }
+
+    /// A reset replaces places, but undoes no move that it had not heard of, and hides no work that two regions did.
+    fn merge_terms_from_before_reset(&mut self, terms: &Terms, places: &Bookmark, time_ms: u64) {
+        self.terms.merge(|| self.progress.row().places().bookmark(), terms, places, time_ms);
+        if let Home::Region(region) = terms.claim.home {
+            self.note_work_unknown_to_reset(region, terms.claim, places, time_ms);
+        }
+    }
+
+    /// The group does again what a newer home than the reset's had done beyond that.
+    fn note_work_unknown_to_reset(&mut self, region: Origin, claim: Claim, place: &Bookmark, time_ms: u64) {
+        if claim.term > self.resets.term && claim.home == Home::Region(region) && claim.lets_work(region) {
+            self.terms.note_overlap(region, &self.progress.row().start_places().bookmark(), place, time_ms);
+        }
     }
 
     /// Where a member in this region goes on from.
@@ -413,7 +507,7 @@ impl GroupLog {
                 ) => {
                     let start = start_at(&plan.as_of.0, &self.feed);
                     (self.state, self.generation) =
-                        (Some(GroupState::of(plan, client.view.origin, *stamp)), plan.generation);
+                        (Some(GroupState::loaded_from(plan, client.view.origin, *stamp)), plan.generation);
                     self.replay(client, start);
                 }
                 (
@@ -447,7 +541,11 @@ impl GroupLog {
                     if let Some(as_of) = start.as_ref().and_then(GroupRecord::as_of) {
                         covered.get_or_insert_with(|| Box::new(as_of.clone())).advance_to(as_of);
                     }
-                    self.apply(client.view.origin, &entry);
+                    // Whose work a commit is depends on the claim that it was made under, whose plan may be gone. The replay
+                    // takes those that no plan covers.
+                    if start.is_some() {
+                        self.apply(client.view.origin, &entry);
+                    }
                 }
                 (LoadStage::Salvaging { covered }, Ok(None)) => {
                     let is_deleted = self.life.is_deleted() && self.state.is_none();
@@ -514,7 +612,8 @@ impl GroupLog {
         });
         let as_of = match last_start {
             Some((GroupRecord::Assignment(plan), stamp)) => {
-                (self.state, self.generation) = (Some(GroupState::of(&plan, here, stamp)), plan.generation);
+                (self.state, self.generation) =
+                    (Some(GroupState::loaded_from(&plan, here, stamp)), plan.generation);
                 plan.as_of.0.lowest_place()
             }
             Some((GroupRecord::Deletion(_, as_of), _)) => as_of.0.lowest_place(),
@@ -634,10 +733,23 @@ impl GroupLog {
         let event = match (entry.header(COMMIT_HEADER).and_then(Commit::parse), decode(entry)) {
             (Some(Commit { member, generation, start, place }), _) if generation == self.generation => {
                 if let Some(state) = &mut self.state {
+                    let start = start.unwrap_or_else(|| state.progress.legacy_start_in(entry.origin()));
                     state.apply_commit(entry.origin(), start, &place);
                     state.terms.note_work(entry.origin(), &place, time_ms(entry));
                 }
                 GroupEvent::Heartbeat(member)
+            }
+            (Some(Commit { generation, place, .. }), _) if self.was_reset_since(generation) => {
+                if let Some(state) = &mut self.state {
+                    state.terms.note_work(entry.origin(), &place, time_ms(entry));
+                    state.note_work_unknown_to_reset(
+                        entry.origin(),
+                        state.terms.claim,
+                        &place,
+                        time_ms(entry),
+                    );
+                }
+                GroupEvent::Other
             }
             (_, Some(GroupRecord::Heartbeat(member))) => GroupEvent::Heartbeat(member),
             (_, Some(GroupRecord::Wish(member, wish))) => GroupEvent::Wish(member, wish),
@@ -653,8 +765,23 @@ impl GroupLog {
                 return GroupEvent::Other;
             }
             (_, Some(GroupRecord::Assignment(plan))) if plan.generation >= self.generation => {
-                self.enter(plan.generation);
-                self.apply_plan(&plan, here, entry)
+                let earlier = self.enter(plan.generation).filter(|it| it.topics == plan.topics);
+                let event = self.apply_plan(&plan, here, entry);
+                if let Some(earlier) = earlier.filter(|_| self.was_reset_since(before)) {
+                    self.apply_terms_from_before_reset(
+                        &earlier.terms,
+                        &earlier.places().bookmark(),
+                        here,
+                        entry,
+                    );
+                }
+                event
+            }
+            (_, Some(GroupRecord::Assignment(plan)))
+                if self.was_reset_since(plan.generation)
+                    && self.state.iter().all(|it| it.topics == plan.topics) =>
+            {
+                self.apply_terms_from_before_reset(&plan.terms(entry.stamp), &plan.places.0, here, entry)
             }
             (_, Some(GroupRecord::Deletion(generation, _))) => {
                 self.enter(generation);
@@ -708,19 +835,41 @@ impl GroupLog {
         if is_current {
             state.is_attended = is_repeat || !plan.owners.is_empty() || terms.claim.is_requested();
         }
-        if !state.terms.claim.lets_work(here) {
-            state.owners.clear();
-        } else if entry.origin() == here {
-            state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
-            state.notes.hosts = notes.hosts;
+        let roster = Roster { owners: plan.owners.clone(), hosts: notes.hosts };
+        if entry.origin() != here {
+            state.rosters.insert(entry.origin(), roster);
+        } else if state.terms.claim.lets_work(here) {
+            state.set_members(roster);
         }
+        state.drop_members_that_may_not_work(here);
         GroupEvent::Planned(plan.author)
     }
 
-    fn enter(&mut self, generation: u64) {
-        if generation > self.generation {
-            (self.state, self.generation, self.lacks_places) = (None, generation, false);
+    fn was_reset_since(&self, generation: u64) -> bool {
+        self.state.as_ref().is_some_and(|state| state.was_reset_since(generation, self.generation))
+    }
+
+    fn apply_terms_from_before_reset(
+        &mut self,
+        terms: &Terms,
+        places: &Bookmark,
+        here: Origin,
+        entry: &Entry,
+    ) -> GroupEvent {
+        let Some(state) = &mut self.state else { return GroupEvent::Other };
+        let former = state.terms.claim;
+        state.merge_terms_from_before_reset(terms, places, time_ms(entry));
+        state.drop_members_that_may_not_work(here);
+        if state.terms.claim == former { GroupEvent::Other } else { GroupEvent::Planned(MemberId(0)) }
+    }
+
+    /// Returns the state of the generation that it leaves.
+    fn enter(&mut self, generation: u64) -> Option<GroupState> {
+        if generation <= self.generation {
+            return None;
         }
+        (self.generation, self.lacks_places) = (generation, false);
+        self.state.take()
     }
 
     /// A plan that gives a group in this state a claim and owners, as of all that has been read.
@@ -730,6 +879,7 @@ impl GroupLog {
         notes.hosts.retain(|id, _| owners.contains_key(id));
         let (places, progress) = state.progress.store(claim.home);
         terms.set_claim(claim, &places);
+        let summary = Summary { progress, resets: state.resets, rosters: state.rosters };
         Assignment {
             author,
             generation: self.generation,
@@ -738,7 +888,7 @@ impl GroupLog {
             places: Framed(places),
             as_of: Framed(self.bookmark()),
             terms: Trailing(Some(terms)),
-            appendix: Trailing(Appendix { notes, progress: Trailing(progress) }),
+            appendix: Trailing(Appendix { notes, summary: Trailing(Some(summary)) }),
         }
     }
 
@@ -746,7 +896,8 @@ impl GroupLog {
     pub fn reset(&self, old: &GroupState, start: &Bookmark) -> Assignment {
         let progress = old.progress.restarted(parse_topics(&old.topics).expect("the names are sound"), start);
         let mut new = GroupState::new(&old.topics, progress, old.terms.clone());
-        new.terms.restart_at(new.places().bookmark());
+        new.terms.restart_at(&new.places().bookmark());
+        new.resets = Resets { count: old.resets.count.saturating_add(1), term: old.terms.claim.term };
         new.notes.hosts.clone_from(&old.notes.hosts);
         let plan = self.plan(MemberId(0), new, old.terms.claim, &old.owners);
         Assignment { generation: self.generation + 1, ..plan }
@@ -818,6 +969,35 @@ mod tests {
     use sennit_wire::{BookmarkPart, ClusterId};
 
     use super::*;
+
+    /// BUG-3612. East started at epoch 2, and far, with the last release, at 5.
+    #[test]
+    fn an_old_plan_and_its_commits_vouch_for_nothing_before_their_start() {
+        let ([east, far], topic) = ([0, 1].map(Origin), TopicId::of("orders").unwrap());
+        let stamp = |epoch| Stamp::new(sennit_wire::Epoch(epoch), 1, sennit_wire::Lane(0), far);
+        let place = |epoch| {
+            let mut part = BookmarkPart::default().on(vec![topic.shard_range()]);
+            part.began[far] = stamp(epoch);
+            Bookmark::new(ClusterId(1), part)
+        };
+        let plan = Assignment {
+            author: MemberId(7),
+            generation: 0,
+            topics: "orders".into(),
+            owners: Vec::new(),
+            places: Framed(place(6)),
+            as_of: Framed(place(0)),
+            terms: Trailing(Some(Terms::new(Default::default(), Claim::first(far), place(5)))),
+            appendix: Trailing::default(),
+        };
+        let (claim, mut progress) = (Claim::first(east), Progress::new(east, vec![topic], &place(2)));
+        progress.merge(claim, GroupState::of(&plan, east, stamp(7)).progress, Claim::first(far));
+        let (old, new) = (progress.legacy_start_in(far), progress.row().start());
+        for (region, start, committed, reached) in [(far, old, 9, 2), (east, new, 5, 9)] {
+            progress.row_for_commits(region, claim.home).advance(start, &place(committed));
+            assert_eq!(progress.row().places().bookmark(), place(reached));
+        }
+    }
 
     #[test]
     fn the_encoding_never_changes() {

@@ -16,7 +16,7 @@ use crate::machine::Entry;
 const TOPIC_ROWS: usize = MAX_TOPIC_SHARDS as usize;
 
 /// A hash of the places at which a group started, by which a commit names them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct StartId(pub u32);
 
 impl StartId {
@@ -46,11 +46,12 @@ impl Places {
     }
 
     /// Commits store it, so it must never change. It hashes each place that differs from the one before, with its index.
+    /// How much of the place is a bound counts too, since that decides the [homes](Self::home_of).
     pub fn id(&self) -> StartId {
-        let (mut changes, mut index, mut last) = (Vec::new(), 0, PerOrigin::default());
+        let (mut changes, mut index, mut last) = (Vec::new(), 0, Default::default());
         for run in self.table.chunk_by(Arc::ptr_eq) {
-            if run[0].place() != last {
-                last = run[0].place();
+            if (run[0].place(), run[0].began) != last {
+                last = (run[0].place(), run[0].began);
                 changes.push((index, last));
             }
             index += run.len() as u64;
@@ -62,23 +63,34 @@ impl Places {
         StartId(u32::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer")).max(1))
     }
 
-    /// For each shard and origin, the earlier of two places.
+    /// For each shard and origin, the earlier of two starts. It has only bounds, so it calls no entry done that either wants.
     pub fn lowest(&self, other: &Self) -> Self {
         let mut lowest = self.bookmark();
         lowest.rewind_to(&other.bookmark());
-        Self::new(self.topics.clone(), &lowest)
+        let mut lowest = Self::new(self.topics.clone(), &lowest);
+        for run in lowest.table.chunk_by_mut(Arc::ptr_eq) {
+            let (began, anchors) = (run[0].place(), run[0].anchors);
+            run.fill(Arc::new(BookmarkPart { began, anchors, ..BookmarkPart::default() }));
+        }
+        lowest
     }
 
     /// Moves on to `end`, for each shard and origin on which it has come to `start`. All three have the same topics.
+    ///
+    /// An atomic entry that `start` counts as delivered on one shard was passed on its others, and not done. So every shard
+    /// must come as far as those entries go.
     pub fn pass_over(&mut self, start: &Self, end: &Self) {
+        let mut delivered = PerOrigin::default();
+        start.table.chunk_by(Arc::ptr_eq).for_each(|run| delivered.merge(&run[0].delivered));
         let mut first = 0;
         while first < self.table.len() {
             let tables = [&self.table, &start.table, &end.table];
             let is_alike = |index: &usize| tables.iter().all(|it| Arc::ptr_eq(&it[first], &it[*index]));
             let next = first + (first..self.table.len()).take_while(is_alike).count();
             let (mut place, mut to) = (self.table[first].on(Vec::new()), end.table[first].on(Vec::new()));
-            let reached = place.place();
-            for (origin, from) in start.table[first].place().iter() {
+            let (reached, mut needed) = (place.place(), start.table[first].place());
+            needed.merge(&delivered);
+            for (origin, from) in needed.iter() {
                 if reached[origin] < from {
                     (to.delivered[origin], to.began[origin], to.anchors[origin]) = Default::default();
                 }

@@ -63,6 +63,10 @@ impl Row {
         self.main.id
     }
 
+    pub fn start_places(&self) -> &Places {
+        &self.main.start
+    }
+
     /// The entry's [home shard](Places::home_of), if the group has yet to have the entry.
     pub fn unread_home(&self, entry: &Entry) -> Option<Shard> {
         let home = self.main.start.home_of(entry)?;
@@ -128,16 +132,18 @@ pub struct Progress {
     /// The regions that have stored their own rows in a plan. Any other's row has all of `shared`, since a plan from before
     /// format 7 does not say whose work its places were.
     planners: BTreeSet<Origin>,
+    /// That of the plans from before format 7, whose commits name no start.
+    legacy_start: Option<StartId>,
 }
 
-/// What a plan has of its group's progress, besides the places of its own region. A plan from before format 7 has the
-/// default, so its places count from the beginning, and for every region that has yet to store a row.
+/// What a plan has of its group's progress, besides the places of its own region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct StoredProgress {
     /// The start of those places. None is the beginning.
     start: Option<Framed>,
     others: Vec<StoredStretch>,
     planners: BTreeSet<Origin>,
+    legacy_start: Option<StartId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -149,6 +155,12 @@ struct StoredStretch {
 }
 
 impl StoredProgress {
+    /// For a plan from before format 7. Its places count for every region that has yet to store a row.
+    pub fn legacy(topics: Vec<TopicId>, start: Option<Bookmark>) -> Self {
+        let id = start.as_ref().map_or(StartId::BEGINNING, |start| Places::new(topics, start).id());
+        Self { start: start.map(Framed), legacy_start: Some(id), ..Self::default() }
+    }
+
     pub fn is_sound(&self) -> bool {
         self.others.len() <= (MAX_ORIGINS + 1) * (MAX_RIVALS + 1)
             && self
@@ -168,6 +180,7 @@ impl Progress {
             shared: Row::new(Stretch::new(Places::new(topics, start), start)),
             own: BTreeMap::new(),
             planners: BTreeSet::new(),
+            legacy_start: None,
         }
     }
 
@@ -192,7 +205,7 @@ impl Progress {
         }
         let shared = rows.remove(&None).unwrap_or_else(|| rows[&authors].clone());
         let own = rows.into_iter().filter_map(|(region, row)| Some((region?, row))).collect();
-        Self { here, shared, own, planners: stored.planners.clone() }
+        Self { here, shared, own, planners: stored.planners.clone(), legacy_start: stored.legacy_start }
     }
 
     /// This region's places and all the rest, for a plan that gives the group this home.
@@ -204,7 +217,12 @@ impl Progress {
         }
         let start_of = |it: &Stretch| (it.id != StartId::BEGINNING).then(|| Framed(it.start.bookmark()));
         let planners = self.planners.iter().copied().chain(authors).collect();
-        let mut stored = StoredProgress { start: start_of(&self.row().main), others: Vec::new(), planners };
+        let mut stored = StoredProgress {
+            start: start_of(&self.row().main),
+            others: Vec::new(),
+            planners,
+            legacy_start: self.legacy_start,
+        };
         let own = self.own.iter().map(|(region, row)| (Some(*region), row));
         for (region, row) in own.chain([(None, &self.shared)]) {
             for stretch in row.stretches().skip(usize::from(region == authors)) {
@@ -233,6 +251,17 @@ impl Progress {
         if home == Home::EveryRegion { self.own_row(region) } else { &mut self.shared }
     }
 
+    /// The start that a region's commit from before format 7 counts from.
+    pub fn legacy_start_in(&self, region: Origin) -> StartId {
+        let row = self.row_of(region);
+        self.legacy_start.filter(|id| row.stretches().any(|it| it.id == *id)).unwrap_or(row.start())
+    }
+
+    /// Whether this region has a row of its own, to which it has yet to add any work.
+    pub fn is_unworked_here(&self, home: Home) -> bool {
+        home == Home::EveryRegion && self.shared.places().bookmark().covers(&self.row().places().bookmark())
+    }
+
     /// The same group's, after a reset.
     pub fn restarted(&self, topics: Vec<TopicId>, start: &Bookmark) -> Self {
         Self::new(self.here, topics, start)
@@ -240,6 +269,8 @@ impl Progress {
 
     /// Takes in a plan's progress. Each side comes with the claim that it was made under.
     pub fn merge(&mut self, mine: Claim, mut other: Self, theirs: Claim) {
+        let legacy_start = other.legacy_start.or(self.legacy_start);
+        (self.legacy_start, other.legacy_start) = (legacy_start, legacy_start);
         let (winner, loser) = if theirs.beats(mine) {
             std::mem::swap(self, &mut other);
             (theirs, mine)

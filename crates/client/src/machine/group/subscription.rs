@@ -114,9 +114,7 @@ impl Subscription {
         let mut topics = topics.to_topics();
         topics.sort_by_key(Topic::id);
         topics.dedup_by_key(|topic| topic.id());
-        if !(1..=MAX_GROUP_TOPICS).contains(&topics.len())
-            || topics.iter().map(Topic::shard_count).sum::<u32>() > MAX_GROUP_SHARDS
-        {
+        if !(1..=MAX_GROUP_TOPICS).contains(&topics.len()) {
             return Err(GroupError::BadTopics);
         }
         let spell = |topic: &Topic| match topic.incarnation() {

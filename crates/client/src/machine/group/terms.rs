@@ -41,9 +41,16 @@ impl Terms {
         Self { order, claim, forks, overlaps: Vec::new() }
     }
 
-    /// Forgets where regions parted, since a reset has replaced those places.
-    pub fn restart_at(&mut self, places: Bookmark) {
-        self.forks = Self::new(self.order, self.claim, places).forks;
+    /// Notes a reset to these places.
+    pub fn restart_at(&mut self, places: &Bookmark) {
+        self.forks.rewind_to(places);
+    }
+
+    /// Where the group started, for a plan from before format 7 that has reached `places`.
+    pub fn legacy_start(&self, places: &Bookmark) -> Option<Bookmark> {
+        let mut start = self.forks.roots().next()?.clone();
+        self.forks.roots().chain([places]).for_each(|other| start.rewind_to(other));
+        Some(start)
     }
 
     /// Puts in the claim that this region is about to log, with the group at `places`.
@@ -111,7 +118,7 @@ impl Terms {
     }
 
     /// Only shards on which the region got further count. Others, such as those that the topic lacks, may be far behind.
-    fn note_overlap(&mut self, region: Origin, parted_at: &Bookmark, reached: &Bookmark, time_ms: u64) {
+    pub fn note_overlap(&mut self, region: Origin, parted_at: &Bookmark, reached: &Bookmark, time_ms: u64) {
         let topics =
             parted_at.shards.iter().filter_map(|(first, last)| Some(first.topic()?.0..=last.topic()?.0));
         let shared = Places::new(topics.flatten().map(TopicId).take(MAX_GROUP_TOPICS).collect(), parted_at);

@@ -17,7 +17,7 @@ use super::{
     PLAN_INTERVAL_RECORDS, PLAN_INTERVAL_RECORDS_EACH, PendingWrite, SESSION_TIMEOUT, STANDBY_PLAN_INTERVAL,
     encode_record, poll_append,
 };
-use crate::machine::{ClientCore, Conditions, Until};
+use crate::machine::{ClientCore, Conditions, Start, Until};
 use crate::{AppendError, GroupError, Topic};
 
 impl MemberCore {
@@ -40,6 +40,7 @@ impl MemberCore {
         match write.append {
             AppendState::Behind(stamp) if !self.log.has_read(stamp) => return Ok(()),
             AppendState::Behind(stamp) if !write.is_plan => {
+                self.unheard_since = None;
                 self.round_trip.iter_mut().for_each(|trip| trip.handle_echo(stamp));
                 // A proposal is settled soon, even in a split, so joining waits for that.
                 self.has_joined |= self
@@ -48,6 +49,7 @@ impl MemberCore {
                 (self.echoed_at, self.needs_review) = (self.heartbeat_at, true)
             }
             AppendState::Behind(_) => {
+                self.unheard_since = None;
                 (self.needs_review, self.must_announce) = (true, !self.has_planned && !self.has_announced)
             }
             // A plan that failed is tried again after the next heartbeat, and not at once.
@@ -95,6 +97,7 @@ impl MemberCore {
             }
             None => return Ok(()),
         };
+        self.unheard_since.get_or_insert(now);
         match client.submit_if(now, &self.session, &[self.log_shard], &payload, &conditions) {
             Ok(mut pending) => {
                 if poll_append(&mut pending, waker).is_ready() {
@@ -179,6 +182,13 @@ impl MemberCore {
                 GroupState::new(self.topics.names(), progress, terms)
             }
         };
+        // A region may have been added long after the group began to run in all, and then never had what followed that.
+        let starts_from_oldest =
+            matches!(self.options.start, Start::Oldest) && !self.has_joined && !is_leaving;
+        if starts_from_oldest && state.progress.is_unworked_here(state.terms.claim.home) {
+            let Poll::Ready(oldest) = self.poll_start(client, now, waker)? else { return Ok(None) };
+            state.apply_commit(self.here, state.progress.row().start(), &oldest);
+        }
         self.needs_review = false;
         let unchanged = (!is_leaving && self.must_keep_places(now)).then_some(state.terms.claim);
         let Some(claim) = self.next_claim(state.terms.claim, is_leaving).or(unchanged) else {

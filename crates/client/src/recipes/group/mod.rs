@@ -124,6 +124,17 @@ impl Session {
             let own = client.same_topic(topic.name(), topic.id()).await?;
             *topic = own.ok_or_else(|| GroupError::TopicDeleted(topic.name().into()))?;
         }
+        // Raises in different regions can take a group past the limit, and it must then go on.
+        if topics.iter().map(Topic::shard_count).sum::<u32>() > machine::MAX_GROUP_SHARDS {
+            match client.group_place(name).await {
+                Ok(place)
+                    if place.topics.iter().all(|it| topics.iter().any(|own| own.id() == it.id()))
+                        && place.topics.len() == topics.len() => {}
+                Err(GroupError::Expired) => {}
+                Err(error) if error.is_retryable() => return Err(error),
+                _ => return Err(GroupError::BadTopics),
+            }
+        }
         // A group that exists keeps its retention.
         let retain =
             topics.iter().map(|it| it.retain().for_group_log()).reduce(Retain::longer).unwrap_or_default();

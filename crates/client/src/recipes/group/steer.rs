@@ -46,9 +46,7 @@ impl Client {
         let start = reader.bookmark();
         reader.next().await.transpose().map_err(GroupError::Read)?;
         for _ in 0..MAX_ATTEMPTS {
-            // Reading this back gives a lease.
-            loaded.mark().await?;
-            loaded = self.load_group(name, Tolerance::Expiry).await?;
+            loaded.read_to_new_mark().await?;
             let state = loaded.state(name)?;
             if state.topics != before.topics {
                 return Err(GroupError::Deleted);
@@ -57,7 +55,7 @@ impl Client {
             }
             // G7. Like a commit, it must not follow another region's takeover.
             let (record, conditions) = loaded.log.reset(state, &start).into_append(None);
-            let conditions = if self.cluster().regions.len() > 1 { conditions.leased() } else { conditions };
+            let conditions = conditions.leased();
             match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
                 Err(error) if error.conflict().is_some() => continue,
                 outcome => outcome.map(drop)?,
@@ -148,9 +146,11 @@ impl Client {
     pub async fn move_group(&self, name: &str, to: GroupMove) -> Result<(), GroupError> {
         let here = self.origin();
         let home = if to == GroupMove::EveryRegion { Home::EveryRegion } else { Home::Region(here) };
-        let mut heard = None;
-        for _ in 0..MAX_ATTEMPTS {
-            let loaded = self.load_group(name, Tolerance::Nothing).await?;
+        let (mut loaded, mut heard) = (self.load_group(name, Tolerance::Nothing).await?, None);
+        for attempt in 0..MAX_ATTEMPTS {
+            if attempt > 0 {
+                loaded.read_to_new_mark().await?;
+            }
             let state = loaded.log.state.clone().ok_or_else(|| GroupError::Unknown(name.into()))?;
             let claim = state.terms.claim;
             let next = if claim.home == home && !claim.is_requested() {
@@ -166,8 +166,6 @@ impl Client {
             } else {
                 loaded.hear_from(&claim.awaited(), LEASE_WAIT).await?;
                 loaded.hear_from(&claim.awaited(), Duration::ZERO).await?;
-                // Reading this back renews the lease.
-                loaded.mark().await?;
                 heard = Some(claim);
                 continue;
             };
@@ -227,7 +225,12 @@ impl Loaded {
         if !homes.is_empty() {
             self.hear_from(&homes, Duration::ZERO).await?;
         }
-        let (mark, mut was_active) = (self.mark().await?, false);
+        self.read_to_new_mark().await
+    }
+
+    /// Appends a record and reads as far as that, which gives a lease. Returns whether it read any activity.
+    async fn read_to_new_mark(&mut self) -> Result<bool, GroupError> {
+        let (client, mark, mut was_active) = (self.session.client().clone(), self.mark().await?, false);
         while !self.log.has_read(mark) {
             let event = poll_fn(|context| {
                 client

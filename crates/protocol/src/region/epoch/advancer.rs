@@ -156,6 +156,7 @@ impl EpochAdvancer {
         if !self.has_logged_counts {
             self.has_logged_counts = true;
             catalogue::log_former_counts(ctx, builder);
+            catalogue::lengthen_stored_group_logs(ctx, builder);
             fence_restored_raises(ctx, builder);
         }
         catalogue::log_for_new_regions(ctx, builder);

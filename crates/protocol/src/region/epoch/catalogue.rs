@@ -183,6 +183,14 @@ pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) 
     }
 }
 
+/// Lengthens the groups' logs that an older release left shorter than their topics.
+pub(super) fn lengthen_stored_group_logs(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    for lengthened in builder.state.catalogue.all_lengthened_group_logs() {
+        tracing::info!(name = lengthened.name, retain = %lengthened.retain(), "lengthening a stored group's log");
+        log(ctx, builder, lengthened);
+    }
+}
+
 /// Folds in another region's setting for a topic, if this one knows the topic.
 pub(super) fn merge_retention(
     ctx: &NodeContext,

@@ -22,6 +22,15 @@ impl Catalogue {
             .collect()
     }
 
+    /// The same for every group, since a release before format 7 lengthened a log only when a member joined.
+    pub(super) fn all_lengthened_group_logs(&self) -> Vec<TopicDefinition> {
+        self.topics
+            .values()
+            .filter(|log| !log.is_deleted())
+            .filter_map(|log| self.lengthened(&log.definition))
+            .collect()
+    }
+
     /// Another group's log does not count as one of its topics, so one change never sets off a chain.
     fn lengthened(&self, log: &TopicDefinition) -> Option<TopicDefinition> {
         let topics = log.options.group_topics.iter().flatten().filter_map(|id| self.topics.get(id));
@@ -30,5 +39,28 @@ impl Catalogue {
         let needed = topics.filter(counts).map(|topic| topic.definition.retain()).reduce(Retain::longer)?;
         let retention = log.retention.created_again(needed.for_group_log());
         (retention != log.retention).then(|| TopicDefinition { retention, ..log.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{NewTopic, Origin};
+
+    use super::*;
+    use crate::state::CatalogueChange;
+
+    /// BUG-3613.
+    #[test]
+    fn a_stored_log_that_is_shorter_than_its_topic_is_lengthened_once() {
+        let (east, mut catalogue) = (Origin(0), Catalogue::default());
+        let (id, orders) =
+            NewTopic { retain: Retain::Forever, ..NewTopic::new("orders", 1) }.define(east).unwrap();
+        let (_, log) =
+            NewTopic { group_topics: [id].into(), ..NewTopic::new("_group.pay", 1) }.define(east).unwrap();
+        [orders, log].into_iter().for_each(|it| catalogue.apply(CatalogueChange::Logged(east, it)));
+        let [log] = catalogue.all_lengthened_group_logs().try_into().unwrap();
+        assert_eq!((&*log.name, log.retain()), ("_group.pay", Retain::Forever));
+        catalogue.apply(CatalogueChange::Logged(east, log));
+        assert_eq!(catalogue.all_lengthened_group_logs(), []);
     }
 }

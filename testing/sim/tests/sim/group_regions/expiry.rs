@@ -134,3 +134,24 @@ fn a_deletion_that_the_catalogue_missed_is_recorded_by_whoever_lists_the_groups(
     shop.order(EAST);
     assert_eq!(shop.trim_behind_a_snapshot(EAST), Ok(vec![]));
 }
+
+/// BUG-3618. The old home's plan is the last in the east's order, and the plan that moved the group has expired there.
+#[test]
+fn a_salvaged_log_gives_no_regions_work_to_another() {
+    let mut shop = open_with_retention(2);
+    let home = shop.hire(WEST);
+    shop.wait(2);
+    shop.world.isolate(EAST);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    let worker = shop.hire(EAST);
+    for _ in 0..LONGER_THAN_RETENTION - 2 {
+        shop.order(EAST);
+        shop.wait(1);
+    }
+    [home, worker].into_iter().for_each(|process| shop.world.kill_client(process.id));
+    shop.world.mend_all();
+    shop.wait(3);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.wait(1);
+    assert_eq!(shop.describe(WEST).lag_entries, shop.orders.len() as u64);
+}

@@ -149,3 +149,41 @@ fn the_earlier_of_two_rival_resets_counts_in_every_region_that_a_group_runs_in()
     shop.wait(5);
     assert_eq!(shop.counts_of_payments(), [2; 4]);
 }
+
+/// BUG-3611. The west's start counts the entries as done on their first shard, which the east has trimmed.
+#[test]
+fn a_rival_start_that_is_ahead_on_one_shard_hides_no_atomic_entries() {
+    let mut shop = Shop::open(2, 1);
+    let (orders, uneven) = shop.run(EAST, async |client| {
+        let (session, mut orders) = (client.session(), Vec::new());
+        let shards = Vec::from_iter(client.topic("orders").await.unwrap().shards());
+        for _ in 0..3 {
+            orders.push(session.append_atomic(&shards[..2], "").await.unwrap());
+        }
+        let mut first = session.read(&shards[..1], Start::Beginning, Until::End).await.unwrap();
+        while first.next().await.transpose().unwrap().is_some() {}
+        session.trim(&shards[..1], &first.bookmark()).await.unwrap();
+        let rest = session.read(&shards[1..], Start::Beginning, Until::End).await.unwrap();
+        (orders, sennit::Bookmark::join(&[first.bookmark(), rest.bookmark()]).unwrap())
+    });
+    shop.orders = orders;
+    shop.wait(2);
+    shop.world.isolate(EAST);
+    for (region, start) in [(EAST, Start::Oldest), (WEST, Start::Bookmark(uneven))] {
+        shop.run(region, async move |client| {
+            let options = GroupOptions { start, until: Until::End, ..Default::default() };
+            let mut member = client
+                .session()
+                .join_group("pay", &client.topic("orders").await.unwrap(), options)
+                .await
+                .unwrap();
+            assert_eq!(member.next().await.is_some(), region == EAST);
+            member.leave().await;
+        });
+    }
+    shop.world.mend_all();
+    shop.wait(3);
+    shop.hire(EAST);
+    shop.wait(3);
+    assert_eq!(shop.counts_of_payments(), [1; 3]);
+}
