@@ -45,6 +45,8 @@ struct Peer {
     round_trips: Option<(Duration, Duration)>,
     reaches: Vec<(NodeId, Option<NodeId>)>,
     offers: Option<Vec<Offer>>,
+    /// When its offers last came through relays.
+    relayed: Option<Time>,
 }
 
 impl Peer {
@@ -81,6 +83,7 @@ impl Paths {
             round_trips,
             reaches,
             offers,
+            relayed: None,
         };
         self.peers.entry(node).or_insert(new).pinged = now;
     }
@@ -96,6 +99,12 @@ impl Paths {
         peer.round_trips = Some((peer.round_trips.map_or(took, |(shortest, _)| shortest.min(took)), took));
         (peer.heard, peer.has_answered) = (now, true);
         (peer.reaches, peer.offers) = (advert.reaches, Some(advert.offers));
+    }
+
+    /// It says nothing of the direct path.
+    pub fn handle_relayed_advert(&mut self, now: Time, from: NodeId, advert: Advert) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        (peer.offers, peer.relayed) = (Some(advert.offers), Some(now));
     }
 
     /// A new connection shows a node to be back, a round trip before it can answer a ping.
@@ -165,7 +174,8 @@ impl Paths {
     }
 
     pub fn stock(&self, now: Time, node: NodeId, stream: Stream) -> Stock {
-        let peer = self.peers.get(&node).filter(|peer| !peer.is_silent(now));
+        let is_relayed = |peer: &Peer| peer.relayed.is_some_and(|at| now - at < REGION_UNREACHABLE_TIMEOUT);
+        let peer = self.peers.get(&node).filter(|peer| !peer.is_silent(now) || is_relayed(peer));
         let Some(offers) = peer.and_then(|peer| peer.offers.as_ref()) else { return Stock::Unknown };
         offers
             .binary_search_by_key(&stream, |it| it.stream)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes, Stream, Time};
 
-use super::{NodeContext, Paths};
+use super::{NodeContext, Paths, Relays};
 use crate::messages::{Advert, Message, Referral, RegionPing, RegionPong, ShippingMessage};
 use crate::state::{Placement, RegionUuids};
 use crate::timeouts::{
@@ -162,6 +162,12 @@ impl RemoteRegions {
         let (origin, nanos) = (ctx.setup.origin, ctx.now.0);
         let ping = RegionPing { origin, caller, known_routes, unreachable, reached_nearby, nanos };
         ctx.known.regions.paths.record_ping(ctx.now, to, region, region == ctx.setup.origin);
+        // A gateway may then have to choose between third regions that only relays reach, and must know what each has.
+        if ping.unreachable.len() > 1
+            && let Some(relays @ [Some(_), _]) = ctx.known.regions.paths.relays_to(ctx.now, to)
+        {
+            ctx.send_batch(to, relays, vec![ShippingMessage::Ping(Box::new(ping.clone()))]);
+        }
         ctx.send(to, Message::Shipping(ShippingMessage::Ping(Box::new(ping))));
     }
 
@@ -191,7 +197,7 @@ impl RemoteRegions {
         }
     }
 
-    pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, ping: RegionPing) {
+    pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, back: Relays, ping: RegionPing) {
         let RegionPing { origin, caller, known_routes, unreachable, reached_nearby, nanos } = ping;
         if caller.id == from {
             ctx.learn_address(origin, &caller);
@@ -211,7 +217,7 @@ impl RemoteRegions {
         let offers = paths.offers.iter().filter(|offer| is_compared || offer.is_new()).copied().collect();
         let advert =
             Advert { ping_nanos: nanos, reaches: paths.reaches(ctx.now, origin == ctx.setup.origin), offers };
-        Self::send_pong(ctx, from, known_routes, &unreachable, Some(advert));
+        Self::send_pong(ctx, from, back, known_routes, &unreachable, Some(advert));
     }
 
     /// Tells the other regions that lanes have moved. They may be pinging and pulling from a node that has been cut
@@ -220,13 +226,14 @@ impl RemoteRegions {
         let reachable =
             ctx.remote_origins().filter(|origin| ctx.known.regions.is_reachable(ctx.now, *origin));
         for node in reachable.flat_map(|origin| ctx.known.regions.nodes(origin)).collect::<Vec<_>>() {
-            Self::send_pong(ctx, node, (0, 0), &[], None);
+            Self::send_pong(ctx, node, Relays::default(), (0, 0), &[], None);
         }
     }
 
     fn send_pong(
         ctx: &mut NodeContext,
         to: NodeId,
+        relays: Relays,
         known_routes: (u64, u64),
         unreachable: &[Origin],
         advert: Option<Advert>,
@@ -244,7 +251,11 @@ impl RemoteRegions {
                 referrals: unreachable.iter().filter_map(|it| Self::referral(ctx, *it, to)).collect(),
                 advert,
             };
-            ctx.send(to, Message::Shipping(ShippingMessage::Pong(Box::new(answer))));
+            let pong = ShippingMessage::Pong(Box::new(answer));
+            match relays {
+                [None, _] => ctx.send(to, Message::Shipping(pong)),
+                _ => ctx.send_batch(to, relays, vec![pong]),
+            }
         }
     }
 
@@ -274,6 +285,14 @@ impl RemoteRegions {
         let learn =
             if *is_current { NodeContext::learn_address } else { NodeContext::learn_address_if_unknown };
         nodes.iter().for_each(|info| learn(ctx, *origin, info));
+    }
+
+    pub fn handle_relayed_pong(ctx: &mut NodeContext, from: NodeId, answer: RegionPong) {
+        if let Some(advert) =
+            answer.advert.filter(|_| !answer.region_uuids.conflicts_with(&ctx.map.region_uuids))
+        {
+            ctx.known.regions.paths.handle_relayed_advert(ctx.now, from, advert);
+        }
     }
 
     pub fn handle_pong(ctx: &mut NodeContext, from: NodeId, answer: RegionPong) {

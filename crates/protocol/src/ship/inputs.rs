@@ -61,7 +61,10 @@ impl ShippingInputs<'_> {
             // A source whose records may not be stored yet counts as silent.
             ShippingMessage::Sent { feed, .. } | ShippingMessage::FeedStatus { feed, .. }
                 if !feed.is_backfill && !region.is_some_and(|region| ctx.may_exchange_with(region)) => {}
-            ShippingMessage::Ping(ping) => RemoteRegions::handle_ping(ctx, from, *ping),
+            ShippingMessage::Ping(ping) => RemoteRegions::handle_ping(ctx, from, back, *ping),
+            ShippingMessage::Pong(answer) if back[0].is_some() => {
+                RemoteRegions::handle_relayed_pong(ctx, from, *answer)
+            }
             ShippingMessage::Pong(answer) => RemoteRegions::handle_pong(ctx, from, *answer),
             ShippingMessage::Pull(pull) => {
                 let stream = pull.feed.stream;

@@ -160,6 +160,41 @@ fn a_region_serves_though_one_channel_of_a_link_is_cut() {
     }
 }
 
+fn cut_apart(world: &mut World, these: &[NodeId], those: &[NodeId]) {
+    for (one, other) in these.iter().flat_map(|one| those.iter().map(move |other| (*one, *other))) {
+        cut(world, one, other, true);
+    }
+}
+
+/// BUG-3630.
+#[test]
+fn entries_cross_though_the_only_node_that_reaches_their_region_is_cut_from_a_neighbour() {
+    for neighbour in 1..4 {
+        let mut world = cluster(4);
+        let (east, far) = (world.nodes_of(EAST), world.nodes_of(Origin(1)));
+        cut_apart(&mut world, &east[1..], &far);
+        cut(&mut world, east[0], east[neighbour], true);
+        world.run_for(4 * SECOND);
+        assert_serves(&mut world, 2, &format!("n0 is cut from n{neighbour}"));
+    }
+}
+
+/// BUG-3631. The node reaches a region that lacks the last one's entries, and only a relay reaches one that has them.
+#[test]
+fn entries_cross_a_line_of_four_regions_though_a_node_has_lost_its_links_to_the_next() {
+    for place in 0..3 {
+        let mut world = World::healthy(Shape::of(&[3; 4], 2, 6));
+        assert_serves(&mut world, 1, "before the cuts");
+        let nodes = [0, 1, 2, 3].map(|region| world.nodes_of(Origin(region)));
+        for (one, other) in [(0, 2), (0, 3), (1, 3)] {
+            cut_apart(&mut world, &nodes[one], &nodes[other]);
+        }
+        cut_apart(&mut world, &[nodes[1][place]], &nodes[2]);
+        world.run_for(4 * SECOND);
+        assert_serves(&mut world, 2, &format!("n{} is cut from region 2", nodes[1][place]));
+    }
+}
+
 /// BUG-3122. Node 0 gathers the promises.
 #[test]
 fn a_region_recovers_from_a_power_cut_though_a_link_to_its_lowest_node_is_cut() {
