@@ -18,7 +18,7 @@ pub struct ReadStream {
     first_serial: u64,
     /// Where the next page must begin.
     next: Index,
-    /// The watermark at which the replica forgets the read.
+    /// The watermark at which the replica stops sending.
     until: Stamp,
     /// Whether a replica is thought to be sending pages unasked.
     pub is_open: bool,

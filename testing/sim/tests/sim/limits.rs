@@ -1,5 +1,7 @@
 //! Full links, disks and CPUs. Time is simulated, so each figure here is the same on every machine.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sennit::{Start, Until};
@@ -170,6 +172,27 @@ fn replays_take_what_appends_leave_of_a_link() {
     assert!(took < at_full_rate.mul_f64(1.15), "the replays took {took:?}, and not {at_full_rate:?}");
     world.finish();
     assert!(p90 < Duration::from_millis(20), "the p90 of appends was {p90:?}");
+}
+
+/// BUG-3581. A window of pages is on its way when the replica sends the last, and each of them brings a renewal.
+#[test]
+fn the_last_pages_of_a_replay_are_sent_once() {
+    let mut world = world_with(&[3], 1, Limits { node_bytes_per_s: Some(20 * MB), ..Limits::default() });
+    let session = world.new_session(EAST);
+    for _ in 0..500 {
+        let append = world.append_sized(session, &[0], ENTRY_BYTES);
+        world.await_append(append).unwrap();
+    }
+    let sent = RefCell::new(BTreeSet::new());
+    let repeats = world.count_messages(move |it| match it.response() {
+        Some(Response::Read { id, answer: ReadAnswer::Page(page) }) if page.bytes() > 0 => {
+            !sent.borrow_mut().insert((id.cursor, id.serial, page.through.position.index))
+        }
+        _ => false,
+    });
+    assert_eq!(world.replay(EAST, &[0]).len(), 500);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(repeats.count(), 0);
 }
 
 /// Steady appends in two regions, and a reader of every shard in far.

@@ -226,7 +226,8 @@ impl Subscription {
     }
 
     pub fn has_room(&self) -> bool {
-        let has_room = self.unconfirmed.len() < Read::WINDOW_PAGES
+        let has_room = self.read.seek.after < self.read.until
+            && self.unconfirmed.len() < Read::WINDOW_PAGES
             && self.unconfirmed_bytes() < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
         self.unconfirmed.is_empty() || has_room
     }
@@ -473,9 +474,11 @@ impl Subscription {
         }
         let last_word = match found {
             Answer::Page(page) if self.is_worth_sending(ctx.now, &page) => {
-                let is_last = self.read.window_bytes == 0 || page.watermark() >= self.read.until;
+                // Each earlier page may yet bring a renewal, which would begin a forgotten read again.
+                let is_over = self.read.window_bytes == 0
+                    || (page.watermark() >= self.read.until && self.unconfirmed.is_empty());
                 self.send(ctx, slots, page);
-                return !is_last;
+                return !is_over;
             }
             Answer::Page(page) if !ctx.committed(stream).lacks_admitted() => {
                 self.read.seek.from = page.next_after(self.read.seek.from);
