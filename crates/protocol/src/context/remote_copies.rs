@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, Lane, Origin, Position, Stream};
+use sennit_wire::{Epoch, EpochVector, Lane, Origin, Position, Stream};
 
 use super::NodeContext;
 use crate::messages::CopySpan;
@@ -17,10 +17,16 @@ pub(crate) struct RemoteCopies {
     ends: BTreeMap<(Lane, Origin), Position>,
     /// A lane has heard from a region for the first time since [`Self::take_has_new_region`].
     has_new_region: bool,
-    /// The mean size of the last few epochs of each copy that has a backlog.
-    epoch_bytes: BTreeMap<(Lane, Origin), u64>,
+    backlogs: BTreeMap<(Lane, Origin), Backlog>,
     /// The regions that this node's own replicas contradict. They stop it before the map can.
     pub regions_ahead: BTreeSet<Origin>,
+}
+
+/// The last epochs that were old by the time that a copy got them.
+struct Backlog {
+    through: Epoch,
+    /// Their mean size.
+    epoch_bytes: u64,
 }
 
 impl RemoteCopies {
@@ -32,19 +38,16 @@ impl RemoteCopies {
         }
     }
 
-    /// `bytes` is None if the copy is up to date.
-    pub fn record_epoch(&mut self, Stream { lane, origin }: Stream, bytes: Option<u64>) {
-        if let Some(bytes) = bytes {
-            let mean = self.epoch_bytes.entry((lane, origin)).or_insert(bytes);
-            *mean = (*mean * 7 + bytes) / 8;
-        } else {
-            self.epoch_bytes.remove(&(lane, origin));
-        }
+    pub fn record_old_epoch(&mut self, Stream { lane, origin }: Stream, epoch: Epoch, bytes: u64) {
+        let mean = self.backlogs.get(&(lane, origin)).map_or(bytes, |it| it.epoch_bytes);
+        self.backlogs.insert((lane, origin), Backlog { through: epoch, epoch_bytes: (mean * 7 + bytes) / 8 });
     }
 
-    pub fn backlog_epoch_bytes(&self, lane: Lane) -> u64 {
-        let copies = self.epoch_bytes.range((lane, Origin(0))..=(lane, Origin(u8::MAX)));
-        copies.map(|(_, bytes)| bytes).sum::<u64>().checked_ilog2().map_or(0, |log| 1 << log)
+    /// A backlog lasts until it is admitted, which may be long after this lane has copied it.
+    pub fn backlog_epoch_bytes(&self, lane: Lane, admitted: &EpochVector) -> u64 {
+        let copies = self.backlogs.range((lane, Origin(0))..=(lane, Origin(u8::MAX)));
+        let waiting = copies.filter(|((_, origin), it)| it.through > admitted[*origin]);
+        waiting.map(|(_, it)| it.epoch_bytes).sum::<u64>().checked_ilog2().map_or(0, |log| 1 << log)
     }
 
     pub fn take_has_new_region(&mut self) -> bool {

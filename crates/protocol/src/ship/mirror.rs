@@ -73,7 +73,9 @@ impl Mirror {
         if let Some(epoch_bytes) =
             self.open_bytes.checked_div(ctx.store.tip(stream).closed.0.saturating_sub(closed.0))
         {
-            ctx.known.remote_copies.record_epoch(stream, is_old(ctx, stream).then_some(epoch_bytes));
+            if is_old(ctx, stream) {
+                ctx.known.remote_copies.record_old_epoch(stream, ctx.store.tip(stream).closed, epoch_bytes);
+            }
             self.open_bytes = 0;
         }
         self.record_stored(&ctx.store, stream);

@@ -165,6 +165,19 @@ fn a_backlog_on_quiet_links_less_than_doubles_append_p99() {
 /// One lane's records are held up, so that all of 60 MB becomes admissible at once.
 #[test]
 fn local_entries_come_between_the_parts_of_a_backlog() {
+    assert_backlog_comes_in_parts(|_, _| {});
+}
+
+/// BUG-3582.
+#[test]
+fn they_do_so_though_its_own_lane_has_since_copied_a_new_epoch() {
+    assert_backlog_comes_in_parts(|world, writer| {
+        world.append(writer, &[1]);
+        world.run_for(Duration::from_secs(1));
+    });
+}
+
+fn assert_backlog_comes_in_parts(while_held_up: fn(&mut World, SessionId)) {
     let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
     let [writer, session] = [EAST, FAR].map(|region| world.new_session(region));
     let reader = world.read(session, &[0], Start::Oldest, Until::Forever);
@@ -178,6 +191,7 @@ fn local_entries_come_between_the_parts_of_a_backlog() {
     world.mend_all();
     world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane.0 == 1));
     world.run_for(Duration::from_secs(3));
+    while_held_up(&mut world, writer);
     world.clear_filter();
     for _ in 0..1000 {
         world.append(session, &[0]);

@@ -42,7 +42,10 @@ impl LaneProgress {
             newest_entries,
             remote_entries,
             copied,
-            backlog_epoch_bytes: ctx.known.remote_copies.backlog_epoch_bytes(log.lane),
+            backlog_epoch_bytes: ctx
+                .known
+                .remote_copies
+                .backlog_epoch_bytes(log.lane, &ctx.tip(log.lane).deps),
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
             index: ctx.tip(log.lane).position.index,
