@@ -5,6 +5,7 @@
 //!
 //! See journal/84.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -174,8 +175,24 @@ impl Consensus {
     pub fn handle(&mut self, from: NodeId, message: RaftMessage) {
         self.last_sender = Some(Member { node: from, boot_id: message.from });
         if let Some(message) = message.into_raft() {
+            self.yield_to_rival(&message);
             // Raft refuses messages from non-members, and nothing more need be done about them.
             let _ = self.raft.step(message);
+        }
+    }
+
+    /// Two pre-candidates would grant each other's pre-votes and then split the vote, which costs a whole election timeout.
+    /// So the one with the shorter log, or else the higher id, withdraws.
+    fn yield_to_rival(&mut self, message: &eraftpb::Message) {
+        let raft = &mut self.raft.raft;
+        if message.msg_type != MessageType::MsgRequestPreVote || raft.state != StateRole::PreCandidate {
+            return;
+        }
+        let own = (raft.term + 1, raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(raft.id));
+        if (message.term, message.log_term, message.index, Reverse(message.from)) > own
+            && raft.raft_log.is_up_to_date(message.index, message.log_term)
+        {
+            raft.become_follower(raft.term, raft::INVALID_ID);
         }
     }
 
@@ -388,14 +405,41 @@ mod tests {
 
     use super::*;
 
-    fn run(group: &mut [Consensus; 2]) {
-        for turn in 0..200 {
-            let from = turn % 2;
+    fn run(group: &mut [Consensus]) {
+        for turn in 0..100 * group.len() {
+            let from = turn % group.len();
             group[from].tick(1.0);
             for (to, message) in group[from].advance() {
                 group[usize::from(to.0)].handle(NodeId(from as u16), message);
             }
         }
+    }
+
+    /// BUG-3583.
+    #[test]
+    fn two_members_that_campaign_at_once_elect_one_of_them_without_another_timeout() {
+        let members =
+            [0, 1, 2].map(|node| Member { node: NodeId(node), boot_id: BootId(u64::from(node) + 1) });
+        let seating = |count| ClusterMap { controllers: members[..count].to_vec(), ..ClusterMap::default() };
+        let timeout = Duration::from_millis(400);
+        let mut group = members.map(|it| Consensus::join(it.boot_id, timeout));
+        group[0] = Consensus::found(members[0].boot_id, timeout, seating(1), BASE_VERSION);
+        for count in [2, 3] {
+            run(&mut group);
+            group[0].propose(&seating(count), BASE_VERSION);
+        }
+        run(&mut group);
+        for survivor in &mut group[1..] {
+            while survivor.raft.raft.state == StateRole::Follower {
+                survivor.tick(1.0);
+            }
+        }
+        for _ in 0..4 {
+            for (from, messages) in [1, 2].map(|from| (NodeId(from), group[usize::from(from)].advance())) {
+                messages.into_iter().for_each(|(to, it)| group[usize::from(to.0)].handle(from, it));
+            }
+        }
+        assert!(group[1].is_leader() != group[2].is_leader());
     }
 
     #[test]
