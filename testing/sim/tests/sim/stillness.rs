@@ -106,6 +106,20 @@ fn an_overload_of_the_cpu_ejects_no_node() {
     assert_overload_ejects_no_node(Limits { cpu, ..servers() });
 }
 
+/// BUG-3584.
+#[test]
+fn the_last_of_all_disks_to_speed_up_is_not_set_aside() {
+    let mut scene = Scene::new(&[4], servers(), 1);
+    scene.load(SECOND, 100, 200);
+    scene.world.nodes_of(EAST).into_iter().for_each(|node| scene.world.delay_syncs(node, SECOND / 10));
+    scene.load(2 * SECOND, 100, 200);
+    (0..3).for_each(|node| scene.world.delay_syncs(NodeId(node), Duration::ZERO));
+    scene.load(SECOND * 2 / 5, 100, 200);
+    scene.world.delay_syncs(NodeId(3), Duration::ZERO);
+    scene.load(SECOND, 100, 200);
+    scene.finish_with_no_ejection("the last disk");
+}
+
 #[test]
 fn a_region_whose_nodes_all_wait_for_a_core_moves_no_lane() {
     for (longest_ms, seed) in

@@ -82,10 +82,14 @@ impl<'a> Outliers<'a> {
         took > OUTLIER_FACTOR * usual + slack + WAITS_FOR_A_CORE * self.view.detector.region_lag
     }
 
-    /// When all slow down at once, some node's floor is the first to rise. By then the latest syncs all have.
+    /// When all slow down at once, some node's floor is the first to rise. By then the latest syncs all have. Some node's
+    /// is also the last to fall, so the others' count for a moment after theirs have.
     fn usual_sync(&self) -> Option<Duration> {
         let longest = |(node, vitals): (&NodeId, &&Vitals)| {
-            let ended = vitals.sync.map(|it| Duration::from_micros(it.floor_us.max(it.latest_us)));
+            let ended = vitals.sync.map(|it| {
+                Duration::from_micros(it.floor_us.max(it.latest_us))
+                    .max(self.view.detector.recent_sync(*node))
+            });
             ended.max(Some(self.view.disk_busy_for(*node)).filter(|it| !it.is_zero()))
         };
         upper_quartile(self.nodes.iter().filter_map(longest))

@@ -15,7 +15,9 @@ use crate::context::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{Heartbeat, ReplicaStatus};
 use crate::state::Member;
-use crate::timeouts::{LAG_PER_TIMEOUT, MAX_PUNCTUAL_LAG, OWN_PAUSE_THRESHOLD, REPLAN_INTERVAL};
+use crate::timeouts::{
+    LAG_HALF_LIFE, LAG_PER_TIMEOUT, MAX_PUNCTUAL_LAG, OWN_PAUSE_THRESHOLD, REPLAN_INTERVAL,
+};
 
 const MAX_STRETCH: f64 = 16.0;
 const LOGGED_STRETCH: f64 = 2.0;
@@ -37,6 +39,8 @@ struct LastHeartbeat {
     /// It has closed or refused a connection since.
     down: bool,
     leaderless_since: Option<Time>,
+    /// A decaying maximum of the floors of its sync times.
+    recent_sync: Duration,
 }
 
 impl FailureDetector {
@@ -56,10 +60,16 @@ impl FailureDetector {
         let leaderless_since =
             heartbeat.leaderless.then(|| before.and_then(|entry| entry.leaderless_since).unwrap_or(now));
         let health = &heartbeat.health;
+        let kept = |it: &LastHeartbeat| 0.5_f64.powf((now - it.heard).div_duration_f64(LAG_HALF_LIFE));
+        let floor = Duration::from_micros(health.vitals.sync.map_or(0, |it| it.floor_us));
+        let recent_sync = before.map_or(floor, |it| it.recent_sync.mul_f64(kept(it)).max(floor));
         self.is_dirty |= before.is_none_or(|it| it.heartbeat.health.disk_full != health.disk_full)
             || health.leaving
             || health.lanes.iter().any(|lane| !lane.laggards.is_empty());
-        self.nodes.insert(node, LastHeartbeat { heartbeat, heard: now, down: false, leaderless_since });
+        self.nodes.insert(
+            node,
+            LastHeartbeat { heartbeat, heard: now, down: false, leaderless_since, recent_sync },
+        );
     }
 
     fn measure_region_lag(&self, ctx: &NodeContext) -> Duration {
@@ -137,6 +147,11 @@ impl FailureDetector {
     pub fn traffic(&self, node: NodeId) -> u64 {
         let work = self.nodes.get(&node).filter(|it| !it.down).map(|it| it.heartbeat.health.vitals.work);
         work.map_or(u64::MAX, |it| it.sent.saturating_add(it.received))
+    }
+
+    /// How long all of the node's syncs took a moment ago, if that is longer than they take now.
+    pub fn recent_sync(&self, node: NodeId) -> Duration {
+        self.nodes.get(&node).map_or(Duration::ZERO, |entry| entry.recent_sync)
     }
 
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
