@@ -1,17 +1,22 @@
 # BUG-3306: a stopped lane blocks other lanes' readers
 
-2027-01-09. Severity: high. Status: **open**.
+2027-01-09. Severity: high. Status: **partly fixed**.
 
 **Kind.** Outages and stalls.
 
-**What happens.** If all of a lane's replicas stop during an atomic or keyed append that it coordinates, that append's other shards cannot be read until it returns. The error blames the wrong lane.
+**What happens.** If all of a lane's replicas stop during an atomic or keyed append that it coordinates, that append's other shards cannot be read until it returns.
 
-**How to avoid it.** Look at `held_shards` in `sennit status --json`, and bring the stopped lane back.
+**How to avoid it.** Bring back one replica of the lane that the error names.
 
 **How it showed.** An independent test of keys killed one lane's three nodes, of seven.
 
-**Cause, from reading.** Only the coordinator can end a reservation, and a reader cannot tell a held end from a silent lane.
+**Cause.** Only the coordinator can end a reservation. A reader could not tell a held end from a silent lane, so its error blamed the lane that was serving.
 
-**Remedy.** The message can be mended. The blocking is two-phase commit's own, and may have no fix.
+**Fix, of the error.** A head that has held a request for its end for 0.4 s says which lane it waits for, and the error names that one.
 
-**Test.** Its scripts in [testing/reproductions](../testing/reproductions/list.txt), which are expected to fail.
+**Why the wait is left.** The coordinator may have committed the entry, and given it to a reader of its own shard, just before it stopped. Or it may have aborted, and said so to its client. The participant has the same log either way.
+To abort breaks promise 3 in the first case, and to commit breaks promise 6 in the second. To read past the reservation lets the entry land behind a reader, against promise 2. Copying the decision to more nodes only changes which nodes must not all stop.
+
+That argument does not cover a keyed append whose shards are all in one lane. That lane could decide, with the key's lane as its participant, and then only the key would wait. It would change whose stamp such an entry has, and how keys are logged. It was not tried.
+
+**Tests.** `a_read_behind_an_undecided_append_names_the_lane_that_has_stopped`. `open_bug_a_stopped_lane_blocks_no_other_lanes_readers` and the script in [testing/reproductions](../testing/reproductions/list.txt) are expected to fail.

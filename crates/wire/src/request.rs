@@ -308,6 +308,11 @@ pub enum Response {
     },
     /// The client has been silent, so what comes from it now may be old. It may change nothing until it [echoes](Request::Echo) this.
     Challenge(u64),
+    /// This [`Request::End`] waits for an atomic append that another lane has yet to decide.
+    Held {
+        id: u64,
+        coordinator: Lane,
+    },
 }
 
 impl Response {

@@ -75,6 +75,8 @@ struct Call {
     /// For a read of history: the nodes that were named as holding it, and have yet to fail. They come first.
     holders: Vec<NodeId>,
     read_stream: ReadStream,
+    /// For an end: the lane whose undecided append it waits for.
+    held_by: Option<Lane>,
 }
 
 /// A large page that a node has lately sent, for the oldest read that it has.
@@ -260,6 +262,7 @@ impl Calls {
             is_spread: false,
             holders: Vec::new(),
             read_stream: ReadStream::default(),
+            held_by: None,
         };
         self.calls.insert(id, Box::new(call));
         id
@@ -336,6 +339,15 @@ impl Calls {
             Target::Head(lane) | Target::Replica(lane) => view.bar(lane),
             Target::Node(_) => None,
         })
+    }
+
+    pub fn record_hold(&mut self, id: u64, coordinator: Lane) {
+        self.calls.entry(CallId(id)).and_modify(|call| call.held_by = Some(coordinator));
+    }
+
+    /// The other lane that keeps the call's own head from answering, if that head can still be reached.
+    pub fn held_by(&self, id: CallId) -> Option<Lane> {
+        self.calls.get(&id).filter(|call| call.sent_to.is_some())?.held_by
     }
 
     pub fn was_repeated(&self, id: CallId) -> bool {

@@ -230,6 +230,7 @@ impl ClientCore {
                 view.see(clock);
                 self.calls.answer(id, response, view);
             }
+            Response::Held { id, coordinator } => self.calls.record_hold(id, coordinator),
             Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)

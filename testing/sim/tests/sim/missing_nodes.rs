@@ -93,6 +93,49 @@ fn a_read_that_cannot_find_its_end_does_not_follow_a_busy_shard_for_ever() {
     }
 }
 
+/// Stops every replica of a lane while it coordinates an append to another lane's shard, and then reads that shard.
+fn read_behind_a_stopped_coordinator() -> (Lane, Result<(), ReadError>) {
+    let mut world = World::healthy(Shape::of(&[7], 7, 7));
+    let mut pairs = (0..7).flat_map(|one| (0..one).map(move |other| (Lane(one), Lane(other))));
+    let are_apart = |(one, other): &(Lane, Lane)| {
+        world.replicas(EAST, *one).iter().all(|node| !world.replicas(EAST, *other).contains(node))
+    };
+    let (coordinator, lane) = pairs.find(are_apart).unwrap();
+    let stopped = world.replicas(EAST, coordinator);
+    let (shard, serving) = (u32::from(lane.0), world.replicas(EAST, lane));
+    // A client's id chooses which of the two lanes coordinates.
+    world.drop_messages(
+        move |it| matches!(it.request(), Some(Request::Append(append)) if append.lane == lane),
+    );
+    for _ in 0..24 {
+        let session = world.new_session(EAST);
+        world.append(session, &[shard, coordinator.0.into()]);
+    }
+    world.run_until("a reservation", |world| {
+        let report = world.server(serving[0]).unwrap().report();
+        report.replicas.iter().any(|it| !it.reservations.is_empty())
+    });
+    stopped.into_iter().for_each(|node| world.crash(node));
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[shard], Start::Beginning, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    (coordinator, world.reading(reader).ending.clone().unwrap())
+}
+
+/// BUG-3306.
+#[test]
+fn a_read_behind_an_undecided_append_names_the_lane_that_has_stopped() {
+    let (stopped, ending) = read_behind_a_stopped_coordinator();
+    assert_eq!(ending, Err(ReadError::EndUnknown(stopped)));
+}
+
+#[test]
+#[ignore = "open bug: BUG-3306"]
+#[should_panic(expected = "EndUnknown")]
+fn open_bug_a_stopped_lane_blocks_no_other_lanes_readers() {
+    read_behind_a_stopped_coordinator().1.unwrap();
+}
+
 #[test]
 fn a_lane_whose_members_are_intact_goes_on_without_a_controller() {
     let mut world = World::healthy(Shape::of(&[7], 4, 4));

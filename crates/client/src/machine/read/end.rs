@@ -50,9 +50,12 @@ impl EndSearch {
         Self::new(lanes, self.seen, self.is_start)
     }
 
-    /// A lane that the search is waiting for.
+    /// A lane that the search is waiting for. It may be one that is not read, but has to decide an atomic append.
     pub fn awaited(&self, ctx: &OpContext) -> Lane {
-        self.unanswered.keys().next().copied().unwrap_or(ctx.view.layout.epoch_lane())
+        let Some((lane, call)) = self.unanswered.first_key_value() else {
+            return ctx.view.layout.epoch_lane();
+        };
+        call.and_then(|call| ctx.calls.held_by(call)).unwrap_or(*lane)
     }
 
     /// Returns whether every lane that is being asked has answered.

@@ -196,6 +196,11 @@ impl Participant {
         }
     }
 
+    /// The lane that decides each open reservation.
+    pub fn coordinators(&self) -> FxHashMap<Stamp, Lane> {
+        self.open.iter().map(|((coordinator, _), open)| (open.reservation.stamp, *coordinator)).collect()
+    }
+
     pub fn open_count(&self) -> usize {
         self.open.len()
     }

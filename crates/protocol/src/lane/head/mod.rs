@@ -494,7 +494,7 @@ impl Head {
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
         self.pipeline.tick(ctx);
-        self.read_index.tick(ctx);
+        self.read_index.tick(ctx, &self.participant);
         self.reported.take_if(|_| ctx.is_period_start(PROGRESS_REPORT_INTERVAL));
         self.wait_queue.wake(BlockedOn::Clock);
         self.tag_queue.wake();

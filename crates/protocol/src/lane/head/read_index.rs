@@ -7,9 +7,10 @@
 use sennit_wire::{Anchor, Principal, Response, Selection, Shares, Stamp, Time};
 
 use crate::context::NodeContext;
+use crate::lane::atomic::Participant;
 use crate::lane::log::Log;
 use crate::messages::ConnectionId;
-use crate::timeouts::READ_INDEX_TIMEOUT;
+use crate::timeouts::{ATTEMPT_TIMEOUT, READ_INDEX_TIMEOUT};
 
 /// It is [shared](Shares) among principals.
 const MAX_WAITING: usize = 1 << 14;
@@ -30,6 +31,9 @@ struct ReadIndexRequest {
     barrier: u64,
     /// The committed clock when the barrier passed.
     wait_through: Option<Stamp>,
+    /// The oldest reservation that it waits for, and the last that its client was told of.
+    held_at: Option<Stamp>,
+    told_of: Option<Stamp>,
 }
 
 impl ReadIndex {
@@ -52,6 +56,8 @@ impl ReadIndex {
                 arrived: now,
                 barrier,
                 wait_through: None,
+                held_at: None,
+                told_of: None,
             });
         }
     }
@@ -68,9 +74,10 @@ impl ReadIndex {
                 .store
                 .open_reservations_at_tip(ctx.local(log.lane))
                 .expect("R9: a head wrote its newest record");
-            let held = open_reservations
-                .iter()
-                .any(|reservation| reservation.stamp <= through && end.selection.contains(reservation.shard));
+            let in_the_way =
+                open_reservations.iter().filter(|it| it.stamp <= through && end.selection.contains(it.shard));
+            end.held_at = in_the_way.map(|it| it.stamp).min();
+            let held = end.held_at.is_some();
             if !held {
                 assert!(end.barrier <= passed_barrier, "Q1: lane {} gave its end before a barrier", log.lane);
                 self.shares.remove(end.principal, 1);
@@ -87,7 +94,17 @@ impl ReadIndex {
         self.waiting.len()
     }
 
-    pub fn tick(&mut self, ctx: &NodeContext) {
+    pub fn tick(&mut self, ctx: &mut NodeContext, participant: &Participant) {
+        let mut coordinators = None;
+        for end in self.waiting.iter_mut().filter(|end| end.held_at != end.told_of) {
+            if let Some(stamp) = end.held_at.filter(|_| ctx.now - end.arrived >= ATTEMPT_TIMEOUT)
+                && let Some(&coordinator) =
+                    coordinators.get_or_insert_with(|| participant.coordinators()).get(&stamp)
+            {
+                end.told_of = end.held_at;
+                ctx.respond(end.from, Response::Held { id: end.id, coordinator });
+            }
+        }
         let timeout = ctx.setup.tuning.scaled(READ_INDEX_TIMEOUT);
         for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= timeout) {
             self.shares.remove(end.principal, 1);
