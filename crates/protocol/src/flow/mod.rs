@@ -213,10 +213,18 @@ impl Scheduler {
 
     pub fn record_sent(&mut self, kind: Background, bytes: u64) {
         self.shares[kind as usize].bucket.spend(bytes);
-        self.egress.record(bytes);
+        match kind {
+            Background::Replay => self.egress.record_sent(bytes),
+            _ => self.egress.record(bytes),
+        }
         if kind == Background::CatchUp {
             self.catch_up_bytes += bytes;
         }
+    }
+
+    /// A reader has confirmed these bytes of a replay. Whole windows of pages can wait in the connections' outboxes.
+    pub fn record_replayed(&mut self, bytes: u64) {
+        self.egress.record_delivered(bytes);
     }
 
     /// How much class 4 work should send at once: about a millisecond's worth.

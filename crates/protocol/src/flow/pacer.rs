@@ -116,7 +116,17 @@ impl Default for Pacer {
 
 impl Pacer {
     pub fn record(&mut self, bytes: u64) {
+        self.record_sent(bytes);
+        self.record_delivered(bytes);
+    }
+
+    /// For bytes that may wait long where no reading sees them, so that their delivery is recorded apart.
+    pub fn record_sent(&mut self, bytes: u64) {
         self.bytes = self.bytes.saturating_add(bytes);
+    }
+
+    pub fn record_delivered(&mut self, bytes: u64) {
+        self.busy.bytes += bytes as f64;
     }
 
     /// Whether there is a long queue though class 4 is near its least rate, which the link may therefore have no room for.
@@ -136,7 +146,6 @@ impl Pacer {
     pub fn tick(&mut self, now: Time, reading: Duration) {
         let (elapsed, memory) = ((now - self.ticked).as_secs_f64(), SMOOTHING.as_secs_f64());
         self.used_bytes_per_s = (self.used_bytes_per_s * memory + self.bytes as f64) / (memory + elapsed);
-        self.busy.bytes += self.bytes as f64;
         (self.ticked, self.bytes) = (now, 0);
 
         self.peak_bytes_per_s = self.used_bytes_per_s.max(self.peak_bytes_per_s * PEAK_DECAY);

@@ -189,7 +189,11 @@ impl Subscription {
     }
 
     pub fn renew(&mut self, ctx: &mut NodeContext, renewal: &Read, is_crowded: bool) {
+        let unconfirmed_before = self.unconfirmed_bytes();
         self.unconfirmed.retain(|(next, _)| *next > renewal.seek.from);
+        if self.is_replay {
+            ctx.flow.scheduler.record_replayed((unconfirmed_before - self.unconfirmed_bytes()) as u64);
+        }
         (self.read.need, self.read.window_bytes) = (renewal.need, renewal.window_bytes);
         (self.read.is_tailing, self.read.until) = (renewal.is_tailing, renewal.until);
         self.is_replay &= !renewal.is_tailing;
