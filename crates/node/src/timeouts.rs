@@ -57,6 +57,8 @@ pub const DIAL_INTERVAL: Duration = Duration::from_millis(125);
 pub const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 /// For connecting, and again for the greeting.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same, for one attempt at a time to another region, once others have run out of that.
+pub const PATIENT_DIAL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A node that answers and says no is asked again only this often.
 pub const REJECTED_DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that brings no ack, or delivers nothing, for this long is dropped. A cut that

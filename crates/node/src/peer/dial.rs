@@ -29,7 +29,7 @@ use crate::net::calling::{hello, open_socket};
 use crate::shared::Shared;
 use crate::timeouts::{
     DIAL_INTERVAL, DIAL_TIMEOUT, LINK_ACK_INTERVAL, LINK_SILENCE_TIMEOUT, LINK_STALL_DELAY,
-    MIN_DIAL_INTERVAL, QUIET_ACK_INTERVAL, REJECTED_DIAL_INTERVAL,
+    MIN_DIAL_INTERVAL, PATIENT_DIAL_TIMEOUT, QUIET_ACK_INTERVAL, REJECTED_DIAL_INTERVAL,
 };
 
 /// Enough for every attempt to run its course.
@@ -43,6 +43,7 @@ struct Dialler {
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
     may_send_early: Cell<bool>,
     rejected: Cell<bool>,
+    patience: Cell<Patience>,
     /// Whether the present connection has brought an ack.
     is_acked: watch::Sender<bool>,
     /// Ends the attempts that are under way, because one has won.
@@ -55,6 +56,14 @@ struct Dialler {
     last_logged: RefCell<String>,
 }
 
+/// A timeout cannot tell a cut from a very long path. So after one, a single attempt at a time is given longer.
+#[derive(Clone, Copy, PartialEq)]
+enum Patience {
+    Needless,
+    Due,
+    UnderWay,
+}
+
 pub async fn keep_up(link: Rc<Link>) {
     let dialler = Rc::new(Dialler {
         link: link.clone(),
@@ -62,6 +71,7 @@ pub async fn keep_up(link: Rc<Link>) {
         attempts: Cell::new(0),
         may_send_early: Cell::new(true),
         rejected: Cell::new(false),
+        patience: Cell::new(Patience::Needless),
         is_acked: watch::Sender::new(false),
         won: Notify::new(),
         resumes: Cell::new(Instant::now()),
@@ -123,7 +133,16 @@ impl Dialler {
 
     async fn run_connection(self: Rc<Self>) {
         let began = Instant::now();
-        let attempt = self.attempt(began).await;
+        let is_patient = self.patience.get() == Patience::Due;
+        if is_patient {
+            self.patience.set(Patience::UnderWay);
+        }
+        let attempt = self.attempt(began, if is_patient { PATIENT_DIAL_TIMEOUT } else { DIAL_TIMEOUT }).await;
+        if is_patient || self.patience.get() != Patience::UnderWay {
+            let is_due =
+                matches!(attempt, Err(ConnectionError::Silent)) && self.is_remote.get() && !self.link.is_up();
+            self.patience.set(if is_due { Patience::Due } else { Patience::Needless });
+        }
         self.attempts.set(self.attempts.get() - 1);
         let (connection, early) = match attempt {
             Ok(Some(greeted)) => greeted,
@@ -155,11 +174,12 @@ impl Dialler {
     async fn attempt(
         &self,
         began: Instant,
+        allowed: Duration,
     ) -> Result<Option<(Connection, Option<Rc<LinkConnection>>)>, ConnectionError> {
         let connection = tokio::select! {
             biased;
             () = self.won.notified() => return Ok(None),
-            connection = self.call() => connection?,
+            connection = self.call(allowed) => connection?,
         };
         // A TLS handshake has shown that the callee is there, and a heal cannot spare a third round trip.
         let is_there = self.link.worker.shared.tls.is_some();
@@ -178,7 +198,7 @@ impl Dialler {
             }
         };
         let greeting = async {
-            match Greeting::from_bytes(timeout(DIAL_TIMEOUT, connection.receive_one()).await??)? {
+            match Greeting::from_bytes(timeout(allowed, connection.receive_one()).await??)? {
                 Greeting::Welcome(_) => Ok(()),
                 Greeting::Rejected(rejection) => Err(ConnectionError::Rejected(rejection)),
                 Greeting::Described(_) | Greeting::Running(_) => {
@@ -201,7 +221,7 @@ impl Dialler {
         }
     }
 
-    async fn call(&self) -> Result<Connection, ConnectionError> {
+    async fn call(&self, allowed: Duration) -> Result<Connection, ConnectionError> {
         let (shared, to) = (&self.link.worker.shared, self.link.to);
         let (origin, node) =
             shared.directory.find(to).ok_or(ConnectionError::Dropped("its address is not known yet"))?;
@@ -220,7 +240,7 @@ impl Dialler {
                 .await
                 .map(|()| connection)
         };
-        timeout(DIAL_TIMEOUT, call).await?
+        timeout(allowed, call).await?
     }
 
     async fn send(

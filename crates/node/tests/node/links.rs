@@ -12,8 +12,13 @@ use crate::relay::Relay;
 
 /// Two regions of one node. All that east sends to far crosses the relay.
 async fn relayed_regions() -> (Fixture, Arc<Relay>) {
+    regions_with_setup_of(0).await
+}
+
+async fn regions_with_setup_of(setup_ms: u64) -> (Fixture, Arc<Relay>) {
     let fixture = Fixture::secure(&[("east", 1), ("far", 1)]);
     let relay = Relay::to(fixture.node("far-1").address.clone()).await;
+    relay.setup_ms.store(setup_ms, SeqCst);
     fixture.configure("east-1", |config| config.dial = [("far-1".into(), relay.address.clone())].into());
     (fixture.started(), relay)
 }
@@ -62,6 +67,17 @@ async fn a_quiet_link_is_dialled_afresh_before_it_is_needed() {
         eventually(async || relay.serials.lock().unwrap().range(..accepted).next().is_none()).await;
         cut.store(false, SeqCst);
     }
+}
+
+/// BUG-3586.
+#[tokio::test]
+#[ignore = "long; .ci/run runs it"]
+async fn entries_cross_a_link_whose_connections_take_over_two_seconds_to_open() {
+    let (fixture, _relay) = regions_with_setup_of(2600).await;
+    let stamp = fixture.client("east", &fixture.admin).await.session().append(0, b"far away").await.unwrap();
+    let far = fixture.client("far", &fixture.admin).await.session();
+    let mut reader = far.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, stamp);
 }
 
 #[tokio::test]
