@@ -35,6 +35,25 @@ fn a_node_starts_though_the_entry_of_an_open_decision_is_damaged() {
     }
 }
 
+/// The other region has the entry, and a later record says that its append is finished.
+#[test]
+#[ignore = "open bug: BUG-3158"]
+#[should_panic(expected = "a lane waits to be overruled")]
+fn open_bug_a_lane_goes_on_though_every_replica_has_damaged_the_entry_of_a_finished_decision() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+    let session = world.new_session(EAST);
+    let append = world.append_sized(session, &[0, 1], 200);
+    world.await_append(append).unwrap();
+    (0..2).for_each(|shard| _ = world.append_in_turn(session, shard, 3));
+    world.run_for(SECOND);
+    restart_with_damage(&mut world, &[0, 1, 2].map(NodeId), &FIRST_PAYLOAD);
+    world.run_for(5 * SECOND);
+    let session = world.new_session(EAST);
+    let later = [0, 1].map(|shard| world.append(session, &[shard]));
+    world.run_for(5 * SECOND);
+    assert!(later.iter().all(|it| world.acknowledged_stamp(*it).is_some()), "a lane waits to be overruled");
+}
+
 /// Damages the only chunk of shard 0, at this offset, on so many replicas. Then one of them leads, and appends.
 fn append_after_damage(offset: usize, replicas: usize) {
     let mut world = World::healthy(Shape::of(&[3, 3], 1, 3));
