@@ -20,6 +20,9 @@ struct Watch {
     has_left: Arc<AtomicBool>,
     stalls: Stalls,
     received_at: Instant,
+    /// When its request had been read whole.
+    began_at: Instant,
+    /// Only the first stall counts, or a starved thread would never append.
     doubted_at: OnceLock<Instant>,
 }
 
@@ -30,7 +33,13 @@ impl Departure {
 
     /// For the session of a request that was read at this time.
     pub fn caller(&self, stalls: &Stalls, received_at: Instant) -> impl Caller + use<> {
-        Watch { has_left: self.0.clone(), stalls: stalls.clone(), received_at, doubted_at: OnceLock::new() }
+        Watch {
+            has_left: self.0.clone(),
+            stalls: stalls.clone(),
+            received_at,
+            began_at: Instant::now(),
+            doubted_at: OnceLock::new(),
+        }
     }
 }
 
@@ -43,15 +52,35 @@ impl Drop for Departure {
 impl Caller for Watch {
     fn attendance(&self) -> Attendance {
         if self.has_left.load(Ordering::Relaxed) {
+            return Attendance::Gone;
+        }
+        let Some(woke_at) = self.stalls.delayed_until(self.received_at) else { return Attendance::Waiting };
+        if self.stalls.may_have_held(self.received_at) {
             Attendance::Gone
-        } else if !self.stalls.may_have_delayed(self.received_at) {
-            Attendance::Waiting
-        } else if self.stalls.may_have_held(self.received_at) {
-            Attendance::Gone
-        } else if self.doubted_at.get_or_init(Instant::now).elapsed() < FAREWELL_TIME {
+        } else if self.doubted_at.get_or_init(|| woke_at.max(self.began_at)).elapsed() < FAREWELL_TIME {
             Attendance::InDoubt
         } else {
             Attendance::Waiting
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// BUG-3053's second fix began each caller's doubt when it was first asked about, so the waits added up.
+    #[test]
+    fn the_callers_of_one_stall_are_in_doubt_together() {
+        let woke_at = Instant::now() - FAREWELL_TIME;
+        let watch = |began_at| Watch {
+            has_left: Arc::default(),
+            stalls: Stalls::after_short_stall(woke_at),
+            received_at: woke_at,
+            began_at,
+            doubted_at: OnceLock::new(),
+        };
+        assert_eq!(watch(woke_at).attendance(), Attendance::Waiting);
+        assert_eq!(watch(woke_at + Duration::from_secs(3600)).attendance(), Attendance::InDoubt);
     }
 }

@@ -39,9 +39,14 @@ impl Stalls {
         self.update().ended_at.is_some_and(|end| received_at < end + BACKLOG_TIME)
     }
 
-    /// The same, for a stall of any length that can be noticed.
-    pub fn may_have_delayed(&self, received_at: Instant) -> bool {
-        self.update().short_ended_at.is_some_and(|end| received_at < end + BACKLOG_TIME)
+    /// When a stall of any length that can be noticed last ended, if such a request may have waited through it.
+    pub fn delayed_until(&self, received_at: Instant) -> Option<Instant> {
+        self.update().short_ended_at.filter(|end| received_at < *end + BACKLOG_TIME)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn after_short_stall(end: Instant) -> Self {
+        Self(Arc::new(Mutex::new(State { short_ended_at: Some(end), ..State::default() })))
     }
 
     /// Whoever runs first after a stall notices it.
