@@ -10,6 +10,6 @@ It was in no release.
 
 **Fix.** A broker tells the lane how far it has answered the producer on the same connection. If that covers every batch, nothing was renumbered.
 
-**The cost.** A connection remembers up to 4,096 places. Such a twin still stops a client that has changed connections since the first one's answer. It stops librdkafka too unless that connection gave the refusal, and the twin comes within 3 s. A broker cannot tell those from a renumbered record ([BUG-3057](bug-3057-a-renumbered-batch-was-stored-twice.md)).
+**The cost.** A connection remembers up to 4,096 places. Such a twin still stops a client that has changed connections since the first one's answer. It stops librdkafka too if a timeout ended its epoch, or a refusal over ten minutes ago. A broker cannot tell those from a renumbered record ([BUG-3057](bug-3057-a-renumbered-batch-was-stored-twice.md)).
 
-**Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`, and `only_its_own_refusal_explains_a_new_epoch_and_not_for_long`.
+**Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`.

@@ -59,7 +59,26 @@ def test_a_large_batch_is_known_from_its_middle_under_a_later_epoch(cluster, top
 
 
 def test_a_later_epoch_may_repeat_a_record_that_was_acknowledged(cluster, topic):
-    """BUG-3201. The answer may have come too late for librdkafka, which stops at the first error (BUG-3057)."""
+    """BUG-3201. Another broker's refusal explains the new epoch."""
+    one, two, _ = map(Connection, cluster.brokers().values())
+    producer = one.new_producer()
+    record, too_large = batch([b"open"], producer, 0), batch([bytes(2 << 20)], producer, 1, GZIP, gzip.compress)
+    assert [one.produce(topic, record), two.produce(topic, too_large)] == [(0, 0), (KafkaError.MSG_SIZE_TOO_LARGE, -1)]
+    assert one.produce(topic, under_epoch(1, record)) == (0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: BUG-3057")
+def test_an_answer_that_came_too_late_does_not_count_beside_a_refusal(cluster, topic):
+    broker = Connection(cluster.brokers()["east-1"])
+    producer = broker.new_producer()
+    record = batch([b"its answer is ignored"], producer, 0)
+    for it in [record, batch([bytes(2 << 20)], producer, 1, GZIP, gzip.compress), under_epoch(1, record)]:
+        broker.produce(topic, it)
+    assert len(cluster.read(topic)) == 1
+
+
+def test_an_answer_may_have_come_too_late_if_nothing_explains_a_later_epoch(cluster, topic):
+    """BUG-3057. librdkafka stops at the first error. A client that goes on closes its connection when an answer is late."""
     broker = Connection(cluster.brokers()["east-1"])
     record = batch([b"open"], broker.new_producer(), 0)
     outcomes = [broker.produce(topic, under_epoch(epoch, record)) for epoch in range(3)]

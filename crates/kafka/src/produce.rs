@@ -191,12 +191,12 @@ impl Submitter<'_> {
         let identity = batch.identity(&body);
         drop(body);
 
-        let (is_oldest, answered_before) =
-            noted.map_or((false, None), |it| (it.is_oldest, it.answered_before));
         let (runs, mut pending) = (numbered(runs, batch.sequence.zip(identity)), Vec::new());
-        let begins_epoch = batch.sequence.is_some_and(|it| it.epoch > 0 && it.first == 0);
-        if let Some(noted) = noted.filter(|_| begins_epoch) {
-            self.check_renumbering(&runs[1..], noted).await?;
+        let (is_oldest, mut answered_before) = (noted.is_some_and(|it| it.is_oldest), None);
+        if let Some(noted) = noted.filter(|it| it.sequence.epoch > 0 && it.sequence.first == 0) {
+            let answers = &self.caller.unacknowledged.answers;
+            answered_before = answers.received_before(&self.session, noted.row, noted.sequence).await;
+            self.check_renumbering(&runs[1..], noted, answered_before).await?;
         }
         for run in runs {
             let run =
@@ -208,11 +208,16 @@ impl Submitter<'_> {
 
     /// The record by which the lane knows a renumbered batch may be in any of its runs. So the lane is shown the later ones,
     /// which it may not append, before it gets the first.
-    async fn check_renumbering(&self, later_runs: &[Run], noted: Noted) -> Result<(), Failure> {
+    async fn check_renumbering(
+        &self,
+        later_runs: &[Run],
+        noted: Noted,
+        answered_before: Option<RecordSequence>,
+    ) -> Result<(), Failure> {
         let is_new = Refusal::OutOfSequence { expected: 0 };
         let mut probes = Vec::new();
         for run in later_runs {
-            let probe = run.clone().answered_before(noted.answered_before).refused_unless_repeat(is_new);
+            let probe = run.clone().answered_before(answered_before).refused_unless_repeat(is_new);
             probes.push(self.session.submit_run(probe).await);
         }
         let mut errors = join_all(probes).await.into_iter().filter_map(Result::err);
@@ -305,7 +310,7 @@ async fn finish_topic(
         let position = responses.len();
         let outcome = async { receipts(runs?, unacknowledged, noted).await }.await;
         if let (Some(batch), Err(failure)) = (noted, &outcome) {
-            unacknowledged.record_failure(batch, failure);
+            unacknowledged.answers.record_failure(session, batch.sequence, failure).await;
         }
         responses.push(match outcome {
             Ok(receipts) => {
@@ -332,7 +337,9 @@ async fn finish_topic(
 
 fn refusal_of(error: AppendError, unacknowledged: &Unacknowledged, noted: Option<Noted>) -> Failure {
     match (error.refusal(), noted) {
-        (Some(Refusal::Renumbered), Some(batch)) => unacknowledged.refuse_renumbered(batch),
+        (Some(Refusal::Renumbered), Some(batch)) => {
+            unacknowledged.answers.refuse_renumbered(batch.row, batch.sequence.epoch)
+        }
         // A gap that an earlier batch may yet fill is not the producer's mistake. If librdkafka were told of it, it would
         // number all of its batches afresh, and those that are stored would not be known as repeats.
         (Some(Refusal::OutOfSequence { .. }), Some(Noted { is_oldest: false, .. })) => {
