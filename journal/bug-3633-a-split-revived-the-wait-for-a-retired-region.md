@@ -1,6 +1,12 @@
 # BUG-3633: a split made a region wait again for one that was retired
 
-2027-01-09. Severity: critical. Status: fixed.
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Outages and stalls.
+
+**What happens.** If a cluster of 0.5.0 has a retired region, then while the others run different releases, topics made since the retirement are unsettled. Their deleted names are not free, and a writer from since then cannot learn that a number was not committed.
+
+**How to avoid it.** Upgrade the other regions soon.
 
 **How it showed.** An independent test of shipping retired a region, and much later split the other two. Settled topics became unsettled, so a key's bookmark repeated 18 of 20 entries.
 A name's owner could not learn that a number was not committed, and a deleted topic's name was not free.
@@ -9,4 +15,6 @@ A name's owner could not learn that a number was not committed, and a deleted to
 
 **Fix.** The controller records it in the map, which gains a field in format 7. Topics, names and raises go by that. Retention still goes by the present agreement, since a region that is added needs the retired one's entries.
 
-**Test.** `a_split_does_not_make_a_region_wait_again_for_one_that_was_retired`, with mutant 3633.
+**What is left.** An independent test of the fix found that survivors which are in touch only through another node never agreed. They now do. It also found that 0.5.0's maps record no agreement, and an upgrade begins with a split. Taking each of their retired regions as written off would be wrong for one that was retired in a split.
+
+**Tests.** `survivors_that_are_in_touch_through_a_third_stop_waiting_for_it_too`, and `a_split_does_not_make_a_region_wait_again_for_one_that_was_retired`, with mutant 3633.

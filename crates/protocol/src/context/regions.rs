@@ -39,6 +39,8 @@ struct RemoteRegion {
     relayed: Option<Time>,
     /// When a node of this region that reaches it itself last did.
     reached_nearby: Option<Time>,
+    /// When a node that reaches it last said what it has admitted.
+    referred: Option<Time>,
     missed_pings: u32,
     is_recreated: bool,
     /// An origin of which it has admitted another history than this region has.
@@ -278,6 +280,7 @@ impl RemoteRegions {
             && ctx.map.region_uuids.is_same(region_uuids, ctx.setup.origin)
         {
             region.deps.merge(deps);
+            region.referred = region.referred.max(is_current.then_some(ctx.now));
             if let Some(routes) = routes.as_ref().filter(|it| supersedes(it.version, region.routes.version)) {
                 region.routes = routes.clone();
             }
@@ -429,10 +432,15 @@ impl RemoteRegions {
         admitted
     }
 
-    /// The newest admitted epoch of a retired origin, if every survivor answers and has the same.
+    /// The newest admitted epoch of a retired origin, if every survivor answers, itself or through another, and has the same.
     fn agreed_on(ctx: &NodeContext, origin: Origin) -> Option<Epoch> {
         let own = ctx.map.retired.contains(&origin).then(|| admitted_by(ctx, ctx.setup.origin)[origin])?;
-        let answers = |region| region == ctx.setup.origin || ctx.known.regions.is_reachable(ctx.now, region);
+        let is_heard = |it: &RemoteRegion| {
+            it.heard.max(it.referred).is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT)
+        };
+        let answers = |region| {
+            region == ctx.setup.origin || ctx.known.regions.regions.get(&region).is_some_and(is_heard)
+        };
         Self::survivors(ctx)
             .all(|(region, admitted)| answers(region) && admitted[origin] == own)
             .then_some(own)

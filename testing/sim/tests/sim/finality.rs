@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::Conditions;
-use sennit_sim::{Fate, Shape, World};
+use sennit_sim::{Fate, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
@@ -65,9 +65,26 @@ fn a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way()
 /// BUG-3633.
 #[test]
 fn a_split_does_not_make_a_region_wait_again_for_one_that_was_retired() {
-    let (mut world, far) = (World::healthy(Shape::plain(3)), Origin(2));
+    settle_without_a_retired_region(World::healthy(Shape::plain(3)));
+}
+
+/// BUG-3633.
+#[test]
+fn survivors_that_are_in_touch_through_a_third_stop_waiting_for_it_too() {
+    let mut world = World::healthy(Shape::of(&[3; 4], 3, 3));
+    for one in world.nodes_of(EAST).into_iter().map(Party::Node) {
+        for other in world.nodes_of(CENTRAL).into_iter().map(Party::Node) {
+            world.cut(one, other);
+            world.cut(other, one);
+        }
+    }
+    settle_without_a_retired_region(world);
+}
+
+fn settle_without_a_retired_region(mut world: World) {
+    let far = Origin(2);
     world.destroy_region(far);
-    [EAST, CENTRAL].into_iter().for_each(|it| world.order(it, AdminCommand::Retire(far)));
+    world.regions().into_iter().for_each(|it| world.order(it, AdminCommand::Retire(far)));
     let creator = world.new_client(EAST);
     world.create_topic(creator, "orders", 2);
     let is_settled = |world: &mut World| {
