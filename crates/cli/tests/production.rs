@@ -212,6 +212,14 @@ fn a_cluster_file_that_swaps_two_other_regions_is_refused() {
     site.write("swapped.toml", &cluster.to_toml());
     let output = site.run(&site.admin, "read --shard 0 --cluster swapped.toml");
     assert!(String::from_utf8_lossy(&output.stderr).contains("the order of regions"), "{output:?}");
+    assert!(
+        !site
+            .run(&site.admin, "admin retire far --accept-loss --yes --cluster swapped.toml")
+            .status
+            .success()
+    );
+    let status = site.run(&site.admin, "status");
+    assert!(!String::from_utf8_lossy(&status.stdout).contains("retired"), "{status:?}");
 
     cluster.regions.remove(1);
     site.write("older.toml", &cluster.to_toml());

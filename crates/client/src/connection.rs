@@ -204,7 +204,14 @@ impl Dialer {
 
     pub async fn open(&self, way: Way) -> Result<Greeted, ConnectionFailure> {
         let mut socket = self.call(&way).await?;
-        let hello = self.hello(way.node.id, Caller::Client { token: self.token.clone() });
+        let token = self.token.clone();
+        let caller = match &self.cluster.regions[..] {
+            [_] => Caller::Client { token },
+            regions => {
+                Caller::ClientOfRegions { token, regions: regions.iter().map(|it| it.name.clone()).collect() }
+            }
+        };
+        let hello = self.hello(way.node.id, caller);
         let version = await_welcome(&mut socket, hello).await?;
         Ok(Greeted { way, socket, version })
     }
@@ -336,7 +343,7 @@ async fn converse(
     tokio::select! {
         biased;
         failure = send(shared, node.id, version, &stream) => failure,
-        failure = receive(shared, &dialer.cluster, node.id, version, input) => failure,
+        failure = receive(shared, node.id, version, input) => failure,
         error = poll_fn(|context| stream.0.lock().poll_as_caller(context, join)) => Err(error.into()),
         failure = watch => failure,
     }
@@ -471,7 +478,6 @@ impl ResponseDecoder {
 
 async fn receive(
     shared: &Shared,
-    cluster: &Cluster,
     node: NodeId,
     version: u32,
     mut input: FrameReader<'_, impl AsyncRead + Unpin>,
@@ -487,12 +493,6 @@ async fn receive(
         responses.extend(decoder.decode(input.next(MAX_FRAME_BYTES).await?)?.map(Received::from));
         while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
             responses.extend(decoder.decode(message)?.map(Received::from));
-        }
-        if responses
-            .iter()
-            .any(|it| matches!(&it.response, Response::Routes(it) if it.is_misordered_in(cluster)))
-        {
-            return Err(ConnectionFailure::Rejected(Rejection::OtherLayout));
         }
         let may_name_nodes = responses.iter().any(|it| matches!(it.response, Response::Routes(_)));
         let connecting = shared.with(|state, now| {

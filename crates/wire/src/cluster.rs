@@ -276,6 +276,12 @@ impl Cluster {
         self.origins().zip(&self.regions).find(|(_, region)| region.name == name).map(|(origin, _)| origin)
     }
 
+    /// Whether any of these regions has another place here. Stamps and orders would then be taken for another's.
+    pub fn has_other_order(&self, names: &[String]) -> bool {
+        let mut places = names.iter().map(|name| self.origin_named(name)).enumerate();
+        places.any(|(theirs, ours)| ours.is_some_and(|it| usize::from(it.0) != theirs))
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = (Origin, &NodeInfo)> {
         let regions = self.origins().zip(&self.regions);
         regions.flat_map(|(origin, region)| region.nodes.iter().map(move |node| (origin, node)))

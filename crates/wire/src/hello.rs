@@ -45,6 +45,9 @@ pub enum Caller {
     /// A client that cannot reach the node `to`. After the welcome both sides leave TLS, and the callee passes all bytes on.
     #[wire(tag = 6)]
     Tunnel { token: Option<String>, to: NodeId },
+    /// [`Self::Client`], if its cluster file has several regions. It names them in that order, for the node to check.
+    #[wire(tag = 7)]
+    ClientOfRegions { token: Option<String>, regions: Vec<String> },
 }
 
 /// 128 random bits that name a stream at its callee, and that only its caller was told.

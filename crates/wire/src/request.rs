@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use crate::{
-    Anchor, Append, AppendId, Cluster, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin,
-    Ownership, Position, Read, ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection,
-    Report, Selection, SettingsRefusal, ShardRanges, SharedCutoff, SignedCommit, Stamp, Stream, StreamState,
+    Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Ownership,
+    Position, Read, ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection, Report,
+    Selection, SettingsRefusal, ShardRanges, SharedCutoff, SignedCommit, Stamp, Stream, StreamState,
     TlsFault, TopicId, TopicListing, Wire, WriterId, WriterState,
 };
 
@@ -426,19 +426,11 @@ pub struct Routes {
     pub outage: Option<Outage>,
     /// The limit in the node's cluster file.
     pub max_entry_bytes: Option<u32>,
-    /// The regions in the node's cluster file. Only clients are told them.
-    pub region_names: Vec<String>,
     /// For [`ProducerId::after_restores`](crate::ProducerId::after_restores).
     pub restores: u32,
 }
 
 impl Routes {
-    /// Whether this cluster file has one of the node's regions in another place, and so would mistake it for another.
-    pub fn is_misordered_in(&self, cluster: &Cluster) -> bool {
-        let mut places = self.region_names.iter().map(|name| cluster.origin_named(name)).enumerate();
-        places.any(|(ours, theirs)| theirs.is_some_and(|it| usize::from(it.0) != ours))
-    }
-
     pub fn controller_epoch(&self) -> u64 {
         let is_generation = self.version.0 > Generation(u64::MAX).controller_epoch();
         if is_generation { Generation(self.version.0).controller_epoch() } else { self.version.0 }

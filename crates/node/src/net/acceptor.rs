@@ -225,7 +225,10 @@ impl Acceptor {
         };
         let take_permit = || self.peer_permits.clone().try_acquire_owned().map_err(|_| Rejection::Crowded);
         match hello.caller {
-            Caller::Client { ref token } => {
+            Caller::ClientOfRegions { ref token, ref regions } if shared.cluster.has_other_order(regions) => {
+                authorize(token).and(Err(Rejection::OtherLayout))
+            }
+            Caller::Client { ref token } | Caller::ClientOfRegions { ref token, .. } => {
                 let authorization = authorize(token)?;
                 check_callee()?;
                 if hello.layout.origin != shared.origin {

@@ -378,8 +378,7 @@ impl Server {
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
-        let region_names = self.ctx.setup.cluster.regions.iter().map(|it| it.name.clone()).collect();
-        let routes = Box::new(Routes { region_names, ..self.routes() });
+        let routes = Box::new(self.routes());
         self.ctx.respond(to, Response::Routes(routes));
     }
 

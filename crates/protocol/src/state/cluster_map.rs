@@ -415,7 +415,6 @@ impl ClusterMap {
             origins: cluster.regions.len() as u8,
             outage: None,
             max_entry_bytes: Some(cluster.max_entry_bytes),
-            region_names: Vec::new(),
             restores: self.restores,
         }
     }
