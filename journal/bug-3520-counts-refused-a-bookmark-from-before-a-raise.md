@@ -2,7 +2,7 @@
 
 2027-01-09. Severity: low. Status: fixed.
 
-**How it showed.** An independent test of the SDK met it. Once a topic had gained shards, `count_after` and `offset_of_bookmark` failed with `OtherShards` for an earlier bookmark, from which a reader still resumed.
+**How it showed.** It was a lead from an independent review. Once a topic had gained shards, `count_after` and `offset_of_bookmark` failed with `OtherShards` for a bookmark that `bookmark_at` had given earlier. A reader's own bookmark has every shard that its topic can get, and was accepted.
 
 **Cause.** They count a topic's present shards, and asked the bookmark for a place on each.
 

@@ -159,7 +159,7 @@ async fn a_bookmark_from_before_a_raise_has_had_nothing_of_the_new_shards() {
     let (client, session) = (rig.client(EAST), rig.client(EAST).session());
     let topic = client.create_topic("orders", 1).await.unwrap();
     session.append(topic.shard(0).unwrap(), "read").await.unwrap();
-    let bookmark = session.read([&topic], Start::End, Until::End).await.unwrap().bookmark();
+    let bookmark = session.bookmark_at([&topic], 1).await.unwrap();
     for shard in client.resize_found_topic(&topic, 2).await.unwrap().shards() {
         session.append(shard, "unread").await.unwrap();
     }
