@@ -12,7 +12,8 @@ and a page has one tombstone for each, which counts can use. A partition now beg
 A commit before a gap has no bookmark, so another region resumes it at its lowest offset. At first its bookmark covered the gap, and an independent test showed that a moved group then skipped records that its new region still had.
 
 A trim of release 0.5.0 has no hold, nor has one that a new region took over. A restore keeps holds, unless it must fall back on an earlier file of cutoffs. Without one, nothing says where the erased entries lay among the kept ones.
-So they count as coming first, and the kept ones take the offsets just before `first`. Those are never lower than they were, so an old commit skips nothing.
+So they count as coming first, and the kept ones take the offsets just before `first`. Those are never lower than they were.
+An independent test found an old commit among them out of range, so a commit that may be from 0.5.0 is now answered by its bookmark. Only its script shows that, since it needs that release.
 
 That is not done behind what the region's own retention has taken. Such records are about to expire, and their offsets would change at each step.
 

@@ -160,6 +160,12 @@ impl Log {
         self.read(group, |group| group.commits.get(partition).cloned())?.filter(|_| partition.1 != SUBSCRIBED)
     }
 
+    /// Whether release 0.5.0 may have stored a commit of this version. It stored no subscriptions.
+    pub fn may_be_legacy(&self, group: &str, (topic, _): &PartitionName, version: Version) -> bool {
+        let subscribed = self.read(group, |group| Some(group.commits.get(&(topic.clone(), SUBSCRIBED))?.0));
+        subscribed.flatten().is_none_or(|subscribed| version <= subscribed)
+    }
+
     pub fn bytes(&self) -> usize {
         self.state().group_bytes()
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
@@ -19,6 +20,7 @@ use kafka_protocol::messages::{
 use sennit::kafka_groups::topics_under;
 use sennit::{Bookmark, Client, ReadError, Start, TopicId, Until};
 use sennit_wire::{MAX_TOPIC_SHARDS, Wire, has_shard};
+use tokio::time::timeout;
 
 use super::coordinator::unavailable;
 use super::filter::group_named_by;
@@ -33,6 +35,8 @@ use crate::source::{Source, is_merged};
 /// As Kafka's `offset.metadata.max.bytes`.
 const MAX_METADATA_BYTES: usize = 4096;
 const CONCURRENT_LOOKUPS: usize = 32;
+/// A lane that is down must not keep a group from its other partitions' commits.
+const RENUMBERING_WAIT: Duration = Duration::from_secs(2);
 const NO_OFFSET: i64 = -1;
 
 pub async fn commit(
@@ -204,7 +208,11 @@ async fn load(
         let Some((version, commit)) = last_commit(&client, &log, group, name).await? else {
             return Ok(answer);
         };
-        let offset = offset_here(&client, name, version, &commit).await?;
+        let mut offset = offset_here(&client, name, version, &commit).await?;
+        if version.origin == client.origin() && log.may_be_legacy(group, name, version) {
+            let renumbered = timeout(RENUMBERING_WAIT, renumbered(&client, name, &commit)).await;
+            offset = renumbered.ok().flatten().map_or(offset, |new| new.max(offset));
+        }
         Ok(answer.with_committed_offset(offset as i64).with_metadata(Some(commit.metadata.into())))
     };
     let mut topics = Vec::new();
@@ -284,6 +292,18 @@ async fn offset_here(
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
         Err(error) => Err(for_groups(error.into())),
     }
+}
+
+/// The commit's present offset, if it lies among records that a trim of release 0.5.0 kept before erased ones (BUG-3074).
+/// One that precedes them all has none, so that its consumer is told of the trim.
+async fn renumbered(client: &Client, (topic, index): &PartitionName, commit: &Commit) -> Option<u64> {
+    let mut bookmark =
+        commit.decode_bookmark().filter(|_| client.cluster().regions.len() > 1 && !is_merged(topic))?;
+    let (source, session) = (Source::find(client, topic, *index as i32).await.ok()?, client.session());
+    let trimmed = session.trimmed(&bookmark).await.ok().filter(|trimmed| !bookmark.covers(trimmed))?;
+    bookmark.advance_to(&trimmed);
+    let offset = session.offset_of_bookmark(source.sets(), &bookmark).await.ok()?;
+    (offset > source.oldest_offset(&session).await.ok()?).then_some(source.base + offset)
 }
 
 /// A name is copied for each of its partitions, so it must be short.
