@@ -14,6 +14,7 @@ and a live group was deleted as empty.
 - When another region asks for the group, each member stays in the roster until it has been told, or its session ends. An unforced move waits for an empty roster.
 - Brokers load their shards within 10 s without being asked, so that dead members' sessions end.
 - A broker makes a round trip to the other nodes before it takes a shard, so one that wakes from a pause does not fence its successor.
+  After real pauses of 3, 6 and 13 s, the woken broker resigned at once, and got its shard back only 3 s later. No member lost a partition.
 
 **A try that failed.** At first a commit renewed a restored member's session, as any commit does. librdkafka sends its waiting commits after it has given its session up, so the group waited 45 s more.
 

@@ -14,6 +14,7 @@ A group with no usable commit in a topic still held nothing back. A commit that 
 The exception is the throwaway group of a `kafka-console-consumer` that has ended.
 
 The same reader mends a race that was found by reading, and has no test. A broker that began to read a shard of commits during a snapshot could pass over the trim, stop before the snapshot, and find no commit.
+It did not show on real processes under constant snapshots, in 74,554 lookups on release 0.5.0 or in 10,378 since.
 
 **Cost.** Each such trim reads the 16 shards. In a cluster that has had a Kafka group, its token needs `--read _kafka.groups`. An abandoned group holds it back until that is deleted or expires, and one that never commits does so for as long as it runs.
 
