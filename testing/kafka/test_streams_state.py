@@ -6,7 +6,8 @@ Streams itself takes minutes for these steps, so this makes its requests.
 import struct
 
 import pytest
-from confluent_kafka import Consumer, KafkaError, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka.admin import AdminClient
 
 from clients import PATIENCE_S
 from members import commit, committed, poll_until, send
@@ -87,3 +88,31 @@ def test_of_two_regions_that_begin_a_program_in_a_split_only_the_winners_state_c
     poll_until(lambda: len(fetched(east, client="audit")) == len(fetched(far, client="audit")) == 4)
     assert fetched(east) == fetched(far) == [1]
     poll_until(lambda: committed(east, "sums") == committed(far, "sums") == {0: 1})
+
+
+def test_a_repartition_topic_is_purged_only_behind_commits_that_cannot_be_overruled(regions):
+    """BUG-3521."""
+    cluster, east, far, _ = regions
+    topic, admin = "sums-by-day-repartition", AdminClient({"bootstrap.servers": east})
+
+    def purge(before):
+        [trim] = admin.delete_records([TopicPartition(topic, 0, before)]).values()
+        return trim.result().low_watermark
+
+    cluster.run("topic", "create", topic, "--shards", 1)
+    join_and_leave(east)
+    send(east, topic, range(3))
+    commit(east, "sums", topic, {0: 1})
+    assert purge(1) == 1
+    cluster.run("fault", "split", "east", "far")
+    with pytest.raises(KafkaException, match="POLICY_VIOLATION"):
+        purge(3)
+    cluster.run("group", "move", "sums", "--kafka", "--region", "far", "--force")
+    join_and_leave(far)
+    cluster.run("fault", "heal")
+    cluster.wait_until_healthy()
+    with pytest.raises(KafkaException, match="POLICY_VIOLATION"):
+        purge(3)
+    cluster.run("group", "move", "sums", "--kafka", "--region", "east")
+    join_and_leave(east)
+    assert purge(2) == 2

@@ -1,5 +1,6 @@
 //! CreateTopics, CreatePartitions, DeleteTopics and DeleteRecords.
 
+use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
@@ -14,7 +15,7 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
     DeleteRecordsRequest, DeleteRecordsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use sennit::{BadTopic, Client, Configs, NewTopic, Refusal, Topic, TopicError, TrimError};
+use sennit::{BadTopic, Client, Configs, NewTopic, Refusal, Topic, TopicError, TopicId, TrimError};
 use sennit_gateway::KAFKA_GROUPS_TOPIC;
 use sennit_wire::{MAX_TOPIC_SHARDS, validate_configs};
 
@@ -22,11 +23,13 @@ use super::settings;
 use crate::Options;
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::group::may_purge;
 use crate::metadata::CREATED_PARTITIONS;
 use crate::partition::{Partition, offset_base};
 
 /// In DeleteRecords, it stands for the partition's end.
 const HIGH_WATERMARK: i64 = -1;
+const CONCURRENT_PURGES: usize = 64;
 
 pub async fn create(caller: &Caller, client: &Client, request: CreateTopicsRequest) -> CreateTopicsResponse {
     let mut results = Vec::new();
@@ -108,11 +111,17 @@ pub async fn delete_records(
     request: DeleteRecordsRequest,
 ) -> DeleteRecordsResponse {
     let mut topics = Vec::new();
-    for topic in request.topics {
+    let verdicts = stream::iter(&request.topics).map(|topic| check_purge(caller, &topic.name));
+    let verdicts: Vec<_> = verdicts.buffered(CONCURRENT_PURGES).collect().await;
+    for (topic, verdict) in request.topics.into_iter().zip(verdicts) {
         let mut partitions = Vec::new();
         for asked in &topic.partitions {
             let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
-            partitions.push(match trim(caller, client, &topic.name, asked).await {
+            let trimmed = match &verdict {
+                Ok(()) => trim(caller, client, &topic.name, asked).await,
+                Err(failure) => Err(failure.clone()),
+            };
+            partitions.push(match trimmed {
                 Ok(first) => result.with_low_watermark(first as i64),
                 Err(failure) => result.with_low_watermark(-1).with_error_code(failure.code()),
             });
@@ -120,6 +129,22 @@ pub async fn delete_records(
         topics.push(DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(partitions));
     }
     DeleteRecordsResponse::default().with_topics(topics)
+}
+
+/// It passes a caller who may trim nothing, whom the trim itself refuses.
+async fn check_purge(caller: &Caller, topic: &str) -> Result<(), Failure> {
+    if caller.credentials.authorization.grants.trimmable().is_empty() || TopicId::of(topic).is_err() {
+        return Ok(());
+    }
+    let verdict = may_purge(&caller.broker, topic).await;
+    if verdict.map_err(|error| Failure::new(ResponseError::RequestTimedOut, error))? {
+        return Ok(());
+    }
+    let reason =
+        "a repartition topic is kept while some region is out of reach, or has taken its group by force";
+    let failure = Failure::new(ResponseError::PolicyViolation, reason);
+    failure.log(topic, 0);
+    Err(failure)
 }
 
 /// Returns the first offset that is left.

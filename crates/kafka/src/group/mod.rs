@@ -52,7 +52,7 @@ use self::coordinator::Coordinator;
 pub use self::coordinators::Coordinators;
 pub use self::filter::{consumed_by, group_named_by};
 use self::membership::{Identity, refused_join};
-pub use self::streams::Changelog;
+pub use self::streams::{Changelog, may_purge};
 pub use self::takeover::move_group;
 use crate::broker::Caller;
 use crate::frame::Request;

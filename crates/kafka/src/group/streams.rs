@@ -5,6 +5,7 @@
 //! and the consumers that restore state do not get their changelog records. Any other consumer gets every record.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
@@ -13,6 +14,7 @@ use sennit::kafka_groups::overruled::Overruled;
 use sennit::{Entry, Origin, Stamp};
 use sennit_wire::{MAX_ORIGINS, Trailing};
 
+use super::coordinator::unavailable;
 use super::log::Log;
 use super::membership::Membership;
 use super::shard_of;
@@ -71,6 +73,36 @@ pub async fn overrule_others(log: &Log, name: &str) -> Result<()> {
     log.write(&read, name, &Stored { overruled: Trailing(overruled), ..group.without_commits() }).await
 }
 
+/// Whether Streams may delete what it has committed of a topic. If it is a repartition topic, no takeover must be able to
+/// overrule those commits, or the group could come back here and need the records.
+pub async fn may_purge(broker: &Broker, topic: &str) -> Result<bool, ResponseError> {
+    let (here, regions) = (broker.host.origin(), Vec::from_iter(broker.host.cluster().origins()));
+    let Some(stem) = topic.strip_suffix("-repartition").filter(|_| regions.len() > 1) else {
+        return Ok(true);
+    };
+    for name in possible_groups(stem) {
+        let Some(log) = broker.groups.visit(shard_of(name)).await? else { break };
+        if log.read(name, |group| group.commits.keys().any(|(it, _)| it == topic)) != Some(true) {
+            continue;
+        }
+        // After a round trip, any seizure is known here, or comes after its region had those commits.
+        if log.hear_from(&regions, Duration::ZERO).await.is_err() {
+            return Ok(false);
+        }
+        log.catch_up().await.map_err(unavailable)?;
+        if log.read(name, |group| must_overrule(group, here)) == Some(true) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Streams names its topics `GROUP-STORE-changelog` and `GROUP-STEP-repartition`, and each part may have hyphens.
+/// The longest name comes first.
+fn possible_groups(stem: &str) -> impl Iterator<Item = &str> {
+    stem.rmatch_indices('-').map(|(end, _)| &stem[..end])
+}
+
 /// A changelog, as one instance of a Streams program restores it.
 pub struct Changelog {
     broker: Arc<Broker>,
@@ -106,11 +138,10 @@ impl Changelog {
         self.overruled.as_ref().is_some_and(|it| it.contains(stamp))
     }
 
-    /// The topic is `GROUP-STORE-changelog`, and either name may have hyphens. Of the groups that fit, it is that of which
-    /// this instance is a member, or else that with the longest name.
+    /// Of the groups that fit its name, it goes by that of which this instance is a member, or else by the longest.
     async fn load(&self) -> Result<Overruled, ResponseError> {
         let mut longest = None;
-        for name in self.topic.rmatch_indices('-').map(|(end, _)| &self.topic[..end]) {
+        for name in possible_groups(&self.topic) {
             let Some(log) = self.broker.groups.visit(shard_of(name)).await? else { break };
             let Some(overruled) = log.read(name, |group| group.overruled.0.clone()) else { continue };
             if self.is_member(&log, name) {
