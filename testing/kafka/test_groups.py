@@ -199,7 +199,7 @@ def test_the_commits_of_deleted_topics_take_up_none_of_a_groups_room(own_cluster
 def left_by_a_trim(cluster, topic):
     """Saves a snapshot at the topic's end, and trims behind it."""
     bookmark = cluster.folder / new_name()
-    cluster.read(topic, "--bookmark", bookmark)
+    cluster.read(topic, "--from", "oldest", "--bookmark", bookmark)
     cluster.run("snapshot", "save", topic, "--bookmark", bookmark, stdin="state")
     cluster.run("snapshot", "trim", topic, "--topic", topic)
     return [int(entry["data"]) for entry in cluster.read(topic, "--from", "oldest")]
@@ -238,6 +238,26 @@ def test_a_trim_behind_a_snapshot_waits_for_a_group_that_has_only_subscribed(clu
     assert (left_by_a_trim(cluster, topic), committed(east, group)) == ([0, 1, 2], {})
     commit(east, group, prefix + topic, {0: 2})
     assert left_by_a_trim(cluster, topic) == [2]
+
+
+def test_a_subscription_holds_back_a_later_topic_of_its_name_only_once_it_is_made_again(cluster, topic):
+    """BUG-3151."""
+    east, group = cluster.bootstrap(), new_name()
+
+    def subscribe():
+        member = Member(east, topic, group, **{"enable.auto.commit": False})
+        poll_until(lambda: member.partitions and describe(cluster.bootstrap("far"), group).members, member)
+        member.close()
+        poll_until(lambda: not describe(cluster.bootstrap("far"), group).members)
+
+    subscribe()
+    cluster.run("topic", "delete", topic, "--yes")
+    cluster.run("topic", "create", topic, "--shards", 1)
+    send(east, topic, [0])
+    assert left_by_a_trim(cluster, topic) == []
+    subscribe()
+    send(east, topic, [1])
+    assert left_by_a_trim(cluster, topic) == [1]
 
 
 def test_a_trim_behind_a_snapshot_waits_for_a_group_whose_commit_is_out_of_range(cluster, topic):

@@ -13,9 +13,10 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
 use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse};
 use parking_lot::Mutex;
+use sennit::kafka_groups::topics_under;
 use sennit::machine::Claim;
 use sennit::{Bookmark, Origin};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 use tracing::{debug, warn};
 
 use super::log::Log;
@@ -31,6 +32,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_LEASE: Duration = Duration::from_secs(2);
 /// Members that start together then need only one rebalance.
 const INITIAL_DELAY: Duration = Duration::from_millis(300);
+/// How long a join waits to look its topics up. A subscription counts without that, for as long as the group has members.
+const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 /// Some clients ask again at once when they are told to stand by.
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const STANDBY_ID_PREFIX: &str = "standby-";
@@ -134,10 +137,10 @@ impl Coordinator {
         can_be_offered_id: bool,
     ) -> Result<JoinGroupResponse, ResponseError> {
         let name = request.group_id.as_str();
+        let subscriptions = self.new_subscriptions(name, topics).await;
         let Some((read, group)) = self.admit_joiner(request).await? else {
             return self.stand_by(request).await;
         };
-        let subscriptions = self.new_subscriptions(name, topics);
         let joiner = Joiner {
             client_id: client_id.into(),
             new_id: format!("{client_id:.200}-{:032x}", fastrand::u128(..)),
@@ -171,10 +174,24 @@ impl Coordinator {
     }
 
     /// Those that the log lacks. A group that has no room for them can still work on the topics that it has.
-    fn new_subscriptions(&self, name: &str, topics: &BTreeSet<&str>) -> BTreeMap<PartitionName, Commit> {
-        let mut new =
-            BTreeMap::from_iter(topics.iter().map(|it| (((*it).into(), SUBSCRIBED), Commit::default())));
-        self.log.read(name, |group| new.retain(|key, _| !group.commits.contains_key(key)));
+    async fn new_subscriptions(
+        &self,
+        name: &str,
+        topics: &BTreeSet<&str>,
+    ) -> BTreeMap<PartitionName, Commit> {
+        let (mut new, deadline) = (BTreeMap::new(), Instant::now() + LOOKUP_WAIT);
+        for &topic in topics {
+            let mut offset = 0;
+            for part in topics_under(topic) {
+                if let Ok(Ok(found)) = timeout_at(deadline.into(), self.log.client().topic(part)).await {
+                    offset += u64::from(found.incarnation());
+                }
+            }
+            new.insert((topic.into(), SUBSCRIBED), Commit { offset, ..Commit::default() });
+        }
+        self.log.read(name, |group| {
+            new.retain(|key, new| group.commits.get(key).is_none_or(|(_, known)| known.offset < new.offset))
+        });
         if new.is_empty() || self.has_room(name, &new) { new } else { BTreeMap::new() }
     }
 

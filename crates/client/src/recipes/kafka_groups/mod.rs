@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, MERGED_PREFIX, Wire, difference, union};
 
-use self::stored::{Record, Stored};
+use self::stored::{Record, SUBSCRIBED, Stored};
 use crate::machine::Follow;
 use crate::offsets::despite_trims;
 use crate::{
-    Bookmark, Client, Entry, ReadError, Reader, Session, Shard, SnapshotError, Start, TopicError, TopicId,
-    Until,
+    Bookmark, Client, Entry, ReadError, Reader, Session, Shard, SnapshotError, Start, Topic, TopicError,
+    TopicId, Until,
 };
 
 /// `kafka-console-consumer` makes up such a name for each run, and commits nothing under it.
@@ -71,13 +71,13 @@ impl Client {
             ReadError::Forbidden => SnapshotError::GroupForbidden(KAFKA_GROUPS_TOPIC.into()),
             error => SnapshotError::Group { name: KAFKA_GROUPS_TOPIC.into(), error: error.into() },
         })?;
-        let ids = self.topics().await?.iter().map(|topic| (topic.name().into(), topic.id())).collect();
+        let present = self.topics().await?.into_iter().map(|topic| (topic.name().into(), topic)).collect();
         for (name, group) in shards.into_iter().flatten() {
             if name.starts_with(CONSOLE_PREFIX) && !group.activity.is_busy() && !group.has_committed() {
                 continue;
             }
             let mut place = wanted.clone();
-            rewind_to_group(&mut place, &group, &ids);
+            rewind_to_group(&mut place, &group, &present);
             if place.covers(&wanted) {
                 continue;
             }
@@ -98,13 +98,22 @@ pub fn topics_under(name: &str) -> BTreeSet<&str> {
 }
 
 /// A group has had nothing of any partition of its topics for which it has no bookmark.
-fn rewind_to_group(place: &mut Bookmark, group: &Stored, ids: &BTreeMap<String, TopicId>) {
-    let commits = Vec::from_iter(group.commits.iter().map(|((name, _), (_, commit))| (name, commit)));
+fn rewind_to_group(place: &mut Bookmark, group: &Stored, present: &BTreeMap<String, Topic>) {
+    let commits =
+        Vec::from_iter(group.commits.iter().map(|((name, index), (_, commit))| (name, *index, commit)));
     for commits in commits.chunk_by(|one, other| one.0 == other.0) {
         let (mut topics, mut committed) = (Vec::<TopicId>::new(), Vec::new());
-        for (name, commit) in commits {
+        for (name, index, commit) in commits {
             let Some(bookmark) = commit.decode_bookmark() else {
-                topics.extend(topics_under(name).into_iter().filter_map(|name| ids.get(name)));
+                let named =
+                    Vec::from_iter(topics_under(name).into_iter().filter_map(|name| present.get(name)));
+                let incarnation = named.iter().map(|topic| u64::from(topic.incarnation())).sum();
+                // Members that are still running go on to a new topic of the same name.
+                let has_lapsed =
+                    *index == SUBSCRIBED && commit.offset < incarnation && !group.activity.is_busy();
+                if !has_lapsed {
+                    topics.extend(named.iter().map(|topic| topic.id()));
+                }
                 continue;
             };
             place.rewind_to(&bookmark);

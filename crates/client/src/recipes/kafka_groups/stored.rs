@@ -44,8 +44,9 @@ pub enum Record {
 /// A topic's name, and the index of one of its partitions.
 pub type PartitionName = (String, u32);
 
-/// No partition has this index. An empty commit there says that a member has subscribed to the topic, and so holds back
+/// No partition has this index. A commit there says that a member has subscribed to the topic, and so holds back
 /// trims until the group has real commits. It is merged, limited and deleted like those.
+/// It has no bookmark, and its offset is the topic's incarnation, or for a merged topic the sum of those.
 pub const SUBSCRIBED: u32 = u32::MAX;
 
 #[derive(Clone, Debug, PartialEq, Wire)]
