@@ -296,6 +296,7 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     bootstrap, topic = cluster.bootstrap(), cluster.create_topic()
     grants = ["--read", f"{topic},_group.mine,_group.watched", "--append", "_group.mine"]
     without_topic = cluster.run("token", "add", "bare", "--read", "_group.mine", "--append", "_group.mine")
+    by_shard = cluster.run("token", "add", "listed", "--read", f"{topic}/0,_group.mine", "--append", "_group.mine")
     token = cluster.run("token", "add", "narrow", *grants)
 
     def security(token):
@@ -305,7 +306,7 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
         }
         return tls | {"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": token}
 
-    def commit(token, group):
+    def commit(token, group, topic=topic):
         consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group} | security(token))
         try:
             consumer.commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
@@ -324,6 +325,7 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     commit(token, "mine")
     with pytest.raises(KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
         commit(without_topic, "mine")
+    commit(by_shard, "mine", f"_merged.{topic}")
     admin = AdminClient({"bootstrap.servers": bootstrap} | security(token))
     assert {group.group_id for group in admin.list_consumer_groups().result().valid} == {"mine", "watched"}
 

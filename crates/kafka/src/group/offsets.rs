@@ -17,9 +17,8 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, RequestHeader,
     TopicName,
 };
-use sennit::kafka_groups::topics_under;
-use sennit::{Bookmark, Client, ReadError, Start, TopicId, Until};
-use sennit_wire::{MAX_TOPIC_SHARDS, Wire, has_shard};
+use sennit::{Bookmark, Client, ReadError, Start, Until};
+use sennit_wire::{Wire, has_shard};
 use tokio::time::timeout;
 
 use super::coordinator::unavailable;
@@ -79,11 +78,8 @@ async fn store(
         request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
     let prepare = async |(topic, asked): (&TopicName, &OffsetCommitRequestPartition)| {
         let name = (topic.to_string(), asked.partition_index as u32);
-        if !may_read(caller, &name) {
-            return (name, Err(ResponseError::TopicAuthorizationFailed));
-        }
         let commit = match last_commit(&client, &coordinator.log, group, &name).await {
-            Ok(last) => prepare(&client, &name, asked, last, is_filtered).await,
+            Ok(last) => prepare(caller, &client, &name, asked, last, is_filtered).await,
             Err(error) => Err(error),
         };
         (name, commit)
@@ -102,19 +98,8 @@ async fn store(
     Ok(refusals)
 }
 
-/// A commit that is out of range, or is the same as the last, reads nothing, and so would meet no other check.
-/// It passes a partition that cannot exist, which is refused as such later.
-fn may_read(caller: &Caller, (name, index): &PartitionName) -> bool {
-    let granted = &caller.credentials.authorization.grants.read;
-    topics_under(name).into_iter().filter_map(|topic| TopicId::of(topic).ok()).all(|id| {
-        match is_merged(name) {
-            true => granted.contains_topic(id),
-            false => *index >= MAX_TOPIC_SHARDS || granted.contains(id.shard(*index)),
-        }
-    })
-}
-
 async fn prepare(
+    caller: &Caller,
     client: &Client,
     partition: &PartitionName,
     asked: &OffsetCommitRequestPartition,
@@ -126,14 +111,18 @@ async fn prepare(
     if metadata.len() > MAX_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);
     }
+    let source =
+        Source::find_at(client, &partition.0, asked.partition_index, offset).await.map_err(for_groups)?;
+    // A commit that is out of range, or is the same as the last, reads nothing, and so would meet no other check.
+    if !source.shards.iter().all(|shard| caller.credentials.authorization.grants.read.contains(*shard)) {
+        return Err(ResponseError::TopicAuthorizationFailed);
+    }
     if let Some((version, last)) = &last
         && (version.origin, last.offset) == (client.origin(), offset)
         && last.bookmark.is_some()
     {
         return Ok(Commit { metadata: metadata.into(), ..last.clone() });
     }
-    let source =
-        Source::find_at(client, &partition.0, asked.partition_index, offset).await.map_err(for_groups)?;
     let mut bookmark =
         bookmark_at(client, &source, offset).await.map_err(|error| for_groups(error.into()))?;
     if is_filtered
