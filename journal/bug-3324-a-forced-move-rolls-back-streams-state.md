@@ -17,6 +17,6 @@ A seizure now takes a term that no rival has, and that beats ordinary moves on t
 - Leaving out only keys that both wrote needs all those keys in memory, and loses work if the new home stops between a changelog record and its commit.
 
 **Cost.** The new home does again all that the old one did in the split. A restoring consumer's broker reads the groups' log as it begins, and before remote records. Creating a group while a region is out of reach takes half a second more.
-A group's record has a new trailing field.
+A group's record has a new trailing field. That is kept for ever, since an independent test got the old state back by deleting the group.
 
 **Test.** `testing/kafka/test_streams_state.py`.

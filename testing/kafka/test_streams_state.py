@@ -74,6 +74,9 @@ def test_a_forced_move_overrules_the_old_homes_later_changelog_and_commits(regio
     join_and_leave(east)
     send(east, CHANGELOG, [4])
     poll_until(lambda: fetched(east) == fetched(far) == [1, 3, 4])
+    admin = AdminClient({"bootstrap.servers": east})
+    admin.delete_consumer_groups(["sums"])["sums"].result()
+    assert fetched(east) == [1, 3, 4]
 
 
 def test_of_two_regions_that_begin_a_program_in_a_split_only_the_winners_state_counts(regions):

@@ -176,7 +176,11 @@ impl State {
 
     /// Forgets old deletions, and returns records that say all the rest.
     pub fn snapshot(&mut self, max_record_bytes: usize) -> Vec<Record> {
-        let is_old = |_: &String, group: &mut Group| group.stored.is_deleted() && group.idle >= FORGET_AFTER;
+        let is_old = |_: &String, group: &mut Group| {
+            group.stored.is_deleted()
+                && group.idle >= FORGET_AFTER
+                && group.stored.overruled == Default::default()
+        };
         for (name, Group { stored, .. }) in self.groups.extract_if(.., is_old) {
             self.first_term = self.first_term.max(stored.claim.term + 1);
             self.group_bytes -= name.len() + stored.bytes();

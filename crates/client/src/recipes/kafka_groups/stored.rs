@@ -56,6 +56,7 @@ pub struct Stored {
     /// What has this version or a lower one was deleted.
     pub deleted: Version,
     pub commits: BTreeMap<PartitionName, (Version, Commit)>,
+    /// It outlasts a deletion, as the changelogs do.
     pub overruled: Trailing<Overruled>,
 }
 
@@ -153,9 +154,6 @@ impl Stored {
         self.deleted = self.deleted.max(other.deleted);
         self.commits.retain(|_, (version, _)| *version > self.deleted);
         self.overruled.0.merge(other.overruled.0);
-        if self.overruled.0.version <= self.deleted {
-            self.overruled = Trailing::default();
-        }
     }
 
     pub fn bytes(&self) -> usize {
