@@ -12,7 +12,7 @@
 
 **What an independent test of the fix found.** Any request from a caller in doubt ended its connection, so a request for metadata took the `acks=0` records behind it along. Only changes are refused now, and a second of silence ends a doubt. A second test trimmed a later record with a request that had queued behind a slow read, so those count as steps too.
 
-**Appends in flight.** An append that had passed the check belonged to the node's own client, which sent it again for 10 s. That client now asks about the caller before each send. A caller has gone if it has hung up, if the thread has stalled for 3 s, or if the append has waited for 3 s and the client has meanwhile lost touch with half of its region. The batch is then sent only in case it is a repeat. The lane logs a refusal, which bars any older copy, and other callers' entries are replayed in order. After a stall of half a second, appends first wait 250 ms, so that a hang-up which is behind them in the socket is read. An independent test found that those waits added up, so they now all count from the end of the stall.
+**Appends in flight.** An append that had passed the check belonged to the node's own client, which sent it again for 10 s. That client now asks about the caller before each send. A caller has gone if it has hung up, if the thread has stalled for 3 s, or if the append has waited for 3 s and the client has meanwhile lost touch with half of its region. The batch is then sent only in case it is a repeat. The lane logs a refusal, which bars any older copy, and other callers' entries are replayed in order. After a stall of half a second, appends first wait 250 ms, so that a hang-up which is behind them in the socket is read. An independent test found that those waits added up, so they now all count from the end of the stall, or from when the request was read. The trickle had also let a producer's later records pass through its new leader. Another hang-up lay behind 1,500 requests, where the broker had stopped reading. For a second after a stall it now reads up to 65,536 ahead.
 
 **What no fix can do.** Neither protocol dates a request. So a copy that is on the network as its caller gives up may still land, as may the append of a caller that gives up within 3 s and whose hang-up is lost. Its outcome is unknown to that caller, as promise 6 says.
 

@@ -20,8 +20,7 @@ struct Watch {
     has_left: Arc<AtomicBool>,
     stalls: Stalls,
     received_at: Instant,
-    /// When its request had been read whole.
-    began_at: Instant,
+    read_at: Instant,
     /// Only the first stall counts, or a starved thread would never append.
     doubted_at: OnceLock<Instant>,
 }
@@ -31,13 +30,13 @@ impl Departure {
         self.0.store(true, Ordering::Relaxed);
     }
 
-    /// For the session of a request that was read at this time.
-    pub fn caller(&self, stalls: &Stalls, received_at: Instant) -> impl Caller + use<> {
+    /// For the session of a request that began to arrive at `received_at`. Its connection has been listening for more since `read_at`.
+    pub fn caller(&self, stalls: &Stalls, received_at: Instant, read_at: Instant) -> impl Caller + use<> {
         Watch {
             has_left: self.0.clone(),
             stalls: stalls.clone(),
             received_at,
-            began_at: Instant::now(),
+            read_at,
             doubted_at: OnceLock::new(),
         }
     }
@@ -57,7 +56,7 @@ impl Caller for Watch {
         let Some(woke_at) = self.stalls.delayed_until(self.received_at) else { return Attendance::Waiting };
         if self.stalls.may_have_held(self.received_at) {
             Attendance::Gone
-        } else if self.doubted_at.get_or_init(|| woke_at.max(self.began_at)).elapsed() < FAREWELL_TIME {
+        } else if self.doubted_at.get_or_init(|| woke_at.max(self.read_at)).elapsed() < FAREWELL_TIME {
             Attendance::InDoubt
         } else {
             Attendance::Waiting
@@ -73,11 +72,11 @@ mod tests {
     #[test]
     fn the_callers_of_one_stall_are_in_doubt_together() {
         let woke_at = Instant::now() - FAREWELL_TIME;
-        let watch = |began_at| Watch {
+        let watch = |read_at| Watch {
             has_left: Arc::default(),
             stalls: Stalls::after_short_stall(woke_at),
             received_at: woke_at,
-            began_at,
+            read_at,
             doubted_at: OnceLock::new(),
         };
         assert_eq!(watch(woke_at).attendance(), Attendance::Waiting);

@@ -92,7 +92,10 @@ impl HttpCaller {
     /// Has the session's appends withdrawn once the departure is dropped, as it is with its handler if the caller hangs up.
     pub fn attend(&self, session: Session) -> (Session, Departure) {
         let departure = Departure::default();
-        (session.on_behalf_of(departure.caller(&self.state.stalls, self.received_at)), departure)
+        (
+            session.on_behalf_of(departure.caller(&self.state.stalls, self.received_at, Instant::now())),
+            departure,
+        )
     }
 
     /// Fails if the request may have waited through a stall of this node, and so may have been given up.

@@ -43,6 +43,11 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
 /// librdkafka sends each partition's batch in a request of its own, so many must share a barrier and an fsync.
 const MAX_WAITING: usize = 256;
+/// Just after a stall, a caller's hang-up may be behind as many requests as the sockets' buffers hold (BUG-3053).
+const MAX_WAITING_AFTER_STALL: usize = 1 << 16;
+/// What each request beyond [`MAX_WAITING`] is charged, on top of its size.
+const WAITING_REQUEST_BYTES: usize = 512;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_UNANSWERED: usize = 1024;
 /// The answers to other requests than Produce may be far larger than those are.
 const MAX_UNANSWERED_BEFORE_OTHERS: usize = 4;
@@ -140,7 +145,7 @@ impl Connection {
         });
         let ((input, output), (begun, due)) =
             (tokio::io::split(&mut self.socket), mpsc::channel(MAX_UNANSWERED));
-        let ((arrived, waiting), in_flight) = (mpsc::channel(MAX_WAITING), InFlight::default());
+        let ((arrived, waiting), in_flight) = (mpsc::channel(MAX_WAITING_AFTER_STALL), InFlight::default());
         // A producer with `acks=0` may hang up as soon as it has sent. So its records are still appended.
         let receiving = receive(&caller, &thread.balancer, &in_flight, self.prefix, input, arrived);
         let receiving = receiving.map(|ended| {
@@ -202,6 +207,7 @@ async fn receive(
 ) -> Result<Move> {
     let mut counted_in = None;
     loop {
+        let surcharge_bytes = await_room(&arrived, || caller.presence.has_just_stalled()).await;
         let place = arrived.reserve().await?;
         let (may_move, listening_since) = (first.is_none(), Instant::now());
         let prefix = match first.take() {
@@ -216,7 +222,8 @@ async fn receive(
         }
         prefix.check_size(api::max_request_bytes(prefix.key))?;
         let at = Instant::now();
-        let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
+        let permit =
+            caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes + surcharge_bytes).await;
         let request =
             timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
         in_flight.record_request();
@@ -228,6 +235,18 @@ async fn receive(
             permit,
         });
     }
+}
+
+/// Waits until another request may be read, and returns what it is charged beyond its size.
+async fn await_room<T>(arrived: &mpsc::Sender<T>, has_just_stalled: impl Fn() -> bool) -> usize {
+    let spare = MAX_WAITING_AFTER_STALL - MAX_WAITING;
+    while arrived.capacity() <= spare && !arrived.is_closed() {
+        if has_just_stalled() {
+            return WAITING_REQUEST_BYTES;
+        }
+        drop(timeout(STALL_CHECK_INTERVAL, arrived.reserve_many(spare + 1)).await);
+    }
+    0
 }
 
 async fn begin_requests(
@@ -311,5 +330,22 @@ async fn in_time(write: impl Future<Output = io::Result<()>>) -> Result<()> {
 async fn await_revocation(caller: &Caller) {
     while caller.is_in_force() {
         sleep(REVOCATION_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// BUG-3053.
+    #[tokio::test]
+    async fn a_full_connection_reads_on_only_after_a_stall() {
+        let (arrived, _waiting) = mpsc::channel(MAX_WAITING_AFTER_STALL);
+        for _ in 0..MAX_WAITING {
+            assert_eq!(await_room(&arrived, || false).await, 0);
+            arrived.try_send(()).unwrap();
+        }
+        assert_eq!(await_room(&arrived, || false).now_or_never(), None);
+        assert_eq!(await_room(&arrived, || true).now_or_never(), Some(WAITING_REQUEST_BYTES));
     }
 }

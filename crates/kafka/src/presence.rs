@@ -61,7 +61,8 @@ impl Presence {
 
     /// A session for the request that is beginning. Its appends are withdrawn if the caller leaves.
     pub fn session(&self, client: &Client) -> Session {
-        client.session().on_behalf_of(self.departure.caller(&self.stalls, self.state.lock().received_at))
+        let received_at = self.state.lock().received_at;
+        client.session().on_behalf_of(self.departure.caller(&self.stalls, received_at, received_at))
     }
 
     pub fn record_hang_up(&self) {
@@ -79,6 +80,10 @@ impl Presence {
         }
         state.standing = Standing::TurnedAway;
         Err(Failure::new(ResponseError::RequestTimedOut, "the request was held up, and was not carried out"))
+    }
+
+    pub fn has_just_stalled(&self) -> bool {
+        self.stalls.delayed_until(Instant::now()).is_some()
     }
 
     pub fn is_turned_away(&self) -> bool {
