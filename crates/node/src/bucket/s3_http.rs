@@ -23,6 +23,10 @@ use crate::timeouts::{BUCKET_SILENCE_TIMEOUT, RESTORE_RETRY_PAUSES, RESTORE_RETR
 /// An upload may be this slow. A restore has eight at once, which then need 4 Mbit/s.
 const MIN_UPLOAD_BYTES_PER_S: u64 = 64 << 10;
 
+/// The library does not say how much of a body has been sent, so a lost answer looks like a slow link. An upload that is
+/// slower than this is therefore begun again, once, unless the link is known to be slow.
+const USUAL_UPLOAD_BYTES_PER_S: u64 = 1 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retries {
     /// For a node, whose protocol tries everything again and must hear of a failure soon.
@@ -42,7 +46,12 @@ pub struct Connector {
 
 impl Connector {
     fn wrap(&self, client: HttpClient) -> HttpClient {
-        HttpClient::new(Service { connector: self.clone(), client, has_answered: AtomicBool::new(false) })
+        HttpClient::new(Service {
+            connector: self.clone(),
+            client,
+            has_answered: false.into(),
+            is_slow: false.into(),
+        })
     }
 }
 
@@ -57,6 +66,8 @@ struct Service {
     connector: Connector,
     client: HttpClient,
     has_answered: AtomicBool,
+    /// Whether the last large upload took longer than is usual.
+    is_slow: AtomicBool,
 }
 
 #[async_trait::async_trait]
@@ -76,13 +87,31 @@ impl HttpService for Service {
 
 impl Service {
     async fn attempt(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let sending = Duration::from_secs(request.body().content_length() as u64 / MIN_UPLOAD_BYTES_PER_S);
-        let response = within(BUCKET_SILENCE_TIMEOUT + sending, self.client.execute(request)).await??;
+        let response = self.send(request).await?;
         self.has_answered.store(true, Ordering::Relaxed);
         if let Some(region) = hinted_region(&response) {
             *self.connector.region_hint.lock() = Some(region.into());
         }
         Ok(response.map(fail_if_stalled))
+    }
+
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let bytes = request.body().content_length() as u64;
+        let [usual, longest] =
+            [USUAL_UPLOAD_BYTES_PER_S, MIN_UPLOAD_BYTES_PER_S].map(|rate| Duration::from_secs(bytes / rate));
+        if !usual.is_zero()
+            && !self.is_slow.load(Ordering::Relaxed)
+            && let Ok(outcome) =
+                within(BUCKET_SILENCE_TIMEOUT + usual, self.client.execute(request.clone())).await
+        {
+            return outcome;
+        }
+        let began = Instant::now();
+        let response = within(BUCKET_SILENCE_TIMEOUT + longest, self.client.execute(request)).await??;
+        if !usual.is_zero() {
+            self.is_slow.store(began.elapsed() > usual, Ordering::Relaxed);
+        }
+        Ok(response)
     }
 
     fn should_repeat(&self, outcome: &Result<HttpResponse, HttpError>) -> bool {
@@ -164,6 +193,28 @@ mod tests {
     async fn a_large_upload_may_be_slow_but_a_hung_request_times_out() {
         assert_eq!(put(&client(Retries::Brief, None, 0, 0), 32 << 20).await, Ok(200));
         assert!(put(&client(Retries::Brief, None, 0, 60), 1).await.unwrap_err().contains("timed out"));
+    }
+
+    /// Never answers its first request.
+    #[derive(Debug, Default)]
+    struct Forgetful(AtomicBool);
+
+    #[async_trait::async_trait]
+    impl HttpService for Forgetful {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            if !self.0.swap(true, Ordering::Relaxed) {
+                std::future::pending::<()>().await;
+            }
+            Ok(HttpResponse::new(String::new().into()))
+        }
+    }
+
+    /// BUG-3349.
+    #[tokio::test(start_paused = true)]
+    async fn a_large_upload_whose_answer_is_lost_is_repeated_after_about_a_minute() {
+        let connector = Connector { retries: Retries::Brief, region_hint: Arc::default() };
+        let client = connector.wrap(HttpClient::new(Forgetful::default()));
+        assert_eq!(timeout(Duration::from_secs(70), put(&client, 32 << 20)).await, Ok(Ok(200)));
     }
 
     #[tokio::test(start_paused = true)]
