@@ -9,8 +9,8 @@ We inferred this from the code, since the test's logs do not show every change o
 
 Trims of single shards were taken over in the same way, from the tombstones in a third region's records.
 
-**Fix.** Only the origin's word counts (`ship/missed_trims.rs`), unless the trim drops no entry. A third region that has trimmed the next record, or some of its entries, is passed over for 10 s, so that the origin or its former members are asked.
-Once the origin is retired, every survivor is asked, and the one that has trimmed least counts. If two survivors have trimmed different shards of one record, one's trim is still taken over, since records are copied whole.
+**Fix.** Only the origin's word counts (`ship/missed_trims.rs`), unless the trim drops no entry. A third region that has trimmed the next record is passed over for 10 s, so that the origin or its former members are asked.
+Once the origin is retired, every survivor is asked, and the one that has trimmed least counts. Single shards are now put together from every region's copy (BUG-3620).
 
 A region that joins while cut off from an origin now waits for it, and so do the entries that follow the origin's. That is an ordinary split, which `status` shows and a heal or a retirement ends. Nothing would end the loss.
 

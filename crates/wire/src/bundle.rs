@@ -256,6 +256,21 @@ impl Record {
         self.rebuilt(bundler)
     }
 
+    /// The same record or bundle, whose tombstones name no cutoff beyond their own entries.
+    pub fn with_least_cutoffs(&self) -> Self {
+        let mut bundler = BundleBuilder::default();
+        for (index, shard, entry) in self.placed_entries() {
+            let place = index - self.first_index();
+            if let Some(Tombstone { newest, regions, .. }) = entry.tombstone(shard) {
+                bundler.chunks.add_tombstone(shard, newest, entry.time_ms, (newest, regions).to_bytes());
+                bundler.places.push((shard, place));
+            } else {
+                bundler.copy(place, shard, entry, self);
+            }
+        }
+        self.rebuilt(bundler)
+    }
+
     /// The same record or bundle, with what the verdicts leave of each chunk.
     pub(crate) fn rewrite(&self, verdicts_on: impl Fn(&ShardChunk) -> EntryFilter) -> Self {
         let (mut place_of, mut bundler) = (self.places(), BundleBuilder::default());

@@ -8,11 +8,11 @@ use std::ops::RangeInclusive;
 use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Generation, Index, NodeId, Position, Record, Stamp, Stream, Time};
 
-use super::missed_trims::MissedTrim;
+use super::patchwork::Patchwork;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::sources::{Sources, is_old, lacks_admitted};
-use super::tombstones::{MissedCutoffs, missed_cutoffs};
+use super::tombstones::{MissedCutoffs, missed_tombstones};
 use crate::context::{NodeContext, RemoteRegions, Stock, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
@@ -26,6 +26,8 @@ pub(super) struct Mirror {
     pub receiver: Option<MirrorReceiver>,
     /// The receiver that it replaced, and when that is to end. A feed that works is kept until the next has overtaken it.
     pub retired: Option<(MirrorReceiver, Time)>,
+    /// It takes the place of both, while the records lack entries that this region never had.
+    pub patchwork: Option<Box<Patchwork>>,
     /// The member that pulled from the origin until this node joined.
     pub former_gateway: Option<NodeId>,
     sources: Sources,
@@ -64,7 +66,8 @@ impl Mirror {
             self.receiver.as_ref().is_none_or(|it| it.is_trusted(ctx)),
             "C6: {stream:?} has an unverified source"
         );
-        let Some(records) = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx.now)) else {
+        let received = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx.now));
+        let Some(records) = received.or_else(|| Some(self.patchwork.as_mut()?.take(ctx))) else {
             return 0;
         };
         let closed = ctx.store.tip(stream).closed;
@@ -83,28 +86,28 @@ impl Mirror {
     }
 
     fn store(&mut self, ctx: &mut NodeContext, stream: Stream, records: Vec<Record>) -> u64 {
-        let (mut bytes, is_foreign) = (0, self.receiver.as_ref().is_some_and(|receiver| receiver.is_foreign));
-        for record in records {
+        let is_foreign = self.patchwork.is_some() || self.receiver.as_ref().is_some_and(|it| it.is_foreign);
+        let (mut bytes, mut records) = (0, records.into_iter());
+        while let Some(record) = records.next() {
             assert_eq!(record.header().stream, stream, "M3: the stream of a copied record");
             if contradicts(&record, ctx.store.tip(stream).position) {
                 if self.diverged.replace(ctx.now).is_none() {
                     tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
                 }
-                self.receiver = None;
+                (self.receiver, self.patchwork) = (None, None);
                 break;
             }
-            if let Some(receiver) = self.receiver.as_ref().filter(|it| it.is_foreign)
-                && let Some(cutoffs) = missed_cutoffs(ctx, &record)
+            if let Some(receiver) =
+                self.receiver.take_if(|it| it.is_foreign && missed_tombstones(ctx, &record).next().is_some())
             {
                 // If it is unclear whose trim this is, a fresh receiver finds out.
                 if !receiver.is_mixed {
-                    let trim = MissedTrim { cutoffs, ..MissedTrim::default() };
-                    self.sources.trims.record(ctx, stream, receiver.source.0, trim);
+                    let rest = [record].into_iter().chain(records).collect();
+                    self.patchwork = Some(Box::new(Patchwork::new(ctx, receiver.source.0, rest)));
+                    self.retired.take().into_iter().for_each(|(retired, _)| retired.pull_nothing(ctx));
                 }
-                if receiver.is_mixed || !self.sources.trims.counts(ctx, stream, receiver.source.0) {
-                    self.receiver.take().expect("it sent the record").pull_nothing(ctx);
-                    break;
-                }
+                receiver.pull_nothing(ctx);
+                break;
             }
             let screened = if is_foreign { self.missed.screen(ctx, record) } else { Some(record) };
             let Some(record) = screened else { continue };
@@ -181,14 +184,17 @@ impl Mirror {
         if is_due && !ctx.may_exchange_with(stream.origin) && !ctx.map.retired.contains(&stream.origin) {
             compare(ctx, stream, self.receiver.as_ref().map(|it| it.source));
         }
+        self.tick_patchwork(ctx, placement);
+        if self.patchwork.is_some() {
+            return;
+        }
         let mut reason = "it had no source";
         if let Some(receiver) = &mut self.receiver {
             receiver.restore_points = Some(self.restore_points);
             receiver.tick(ctx);
             self.source_log.log_if_due(ctx, receiver);
             if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
-                let trim = MissedTrim { through: point.trim.through.clock, ..MissedTrim::default() };
-                self.sources.trims.record(ctx, stream, receiver.source.0, trim);
+                self.sources.trims.record(ctx, stream, receiver.source.0, point.trim.through.clock);
                 let loses_nothing = point.trim.through.newest_entry <= ctx.store.trim(stream).through.closed;
                 if loses_nothing || self.sources.trims.counts(ctx, stream, receiver.source.0) {
                     let body =
@@ -217,6 +223,31 @@ impl Mirror {
         if source.is_none() || source != present.map(|it| it.source) {
             self.pull_from(ctx, stream, source, reason);
         }
+    }
+
+    fn tick_patchwork(&mut self, ctx: &mut NodeContext, placement: &Placement) {
+        let Some(mut patchwork) = self.patchwork.take() else { return };
+        for receiver in patchwork.receivers() {
+            receiver.restore_points = Some(self.restore_points);
+            receiver.tick(ctx);
+        }
+        patchwork.advance(ctx);
+        // In a new generation, another member may be the gateway.
+        if patchwork.is_over(ctx.now) || patchwork.generation != placement.generation() {
+            patchwork.end(ctx);
+        } else {
+            self.patchwork = Some(patchwork);
+        }
+    }
+
+    pub fn receiver_for(&mut self, feed_id: u64) -> Option<&mut MirrorReceiver> {
+        let Some(patchwork) = &mut self.patchwork else { return self.receiver.as_mut() };
+        patchwork.receivers().find(|receiver| receiver.has_feed(feed_id))
+    }
+
+    pub fn receivers(&mut self) -> impl Iterator<Item = &mut MirrorReceiver> {
+        let (retired, patchwork) = (self.retired.as_mut().map(|(it, _)| it), self.patchwork.iter_mut());
+        self.receiver.iter_mut().chain(retired).chain(patchwork.flat_map(|it| it.receivers()))
     }
 
     fn pull_from(
@@ -272,6 +303,12 @@ impl Mirror {
 
     /// Why the copy is not growing, if it should be. It is only for the log.
     pub fn stall(&self, ctx: &NodeContext, stream: Stream) -> Option<String> {
+        if let Some(region) = self.patchwork.as_ref().and_then(|it| ctx.setup.cluster.region(it.awaited?)) {
+            return Some(format!(
+                "it waits for {}, which may have entries that the others have trimmed",
+                region.name
+            ));
+        }
         let Some(receiver) = &self.receiver else {
             return self.diverged.map(|_| "its origin has lost records that were copied here".into());
         };

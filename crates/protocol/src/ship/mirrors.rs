@@ -116,11 +116,19 @@ impl Mirrors {
             && log.has_all_keys()
     }
 
-    fn receiver(&mut self, FeedKey { stream, is_backfill }: FeedKey) -> Option<&mut MirrorReceiver> {
+    fn receiver(
+        &mut self,
+        FeedKey { stream, is_backfill }: FeedKey,
+        feed_id: u64,
+    ) -> Option<&mut MirrorReceiver> {
         match is_backfill {
             true => self.backfills.get_mut(&stream.lane)?.receiver.as_mut(),
-            false => self.lanes.get_mut(&stream.lane)?.mirrors.get_mut(&stream.origin)?.receiver.as_mut(),
+            false => self.mirror(stream)?.receiver_for(feed_id),
         }
+    }
+
+    fn mirror(&mut self, stream: Stream) -> Option<&mut Mirror> {
+        self.lanes.get_mut(&stream.lane)?.mirrors.get_mut(&stream.origin)
     }
 
     pub fn handle_records(
@@ -139,7 +147,7 @@ impl Mirrors {
         if is_pinned(feed.stream.origin)
             && origins.iter().all(|(origin, _)| is_pinned(origin))
             && records.iter().all(|record| record.header().stream == feed.stream)
-            && let Some(receiver) = self.receiver(feed)
+            && let Some(receiver) = self.receiver(feed, feed_id)
             // Those of an earlier source cannot be held back, since the receiver knows only its present one.
             && region.is_some_and(|region| region == receiver.source.0 || ctx.may_exchange_with(region))
         {
@@ -147,6 +155,12 @@ impl Mirrors {
                 (receiver.session(), receiver.handle_records(ctx, feed_id, index, records));
             if let Some(inflow) = self.sessions.inflows.get_mut(&session) {
                 inflow.record_useful(bytes);
+            }
+            if !feed.is_backfill
+                && let Some(patchwork) = self.mirror(feed.stream).and_then(|it| it.patchwork.as_mut())
+            {
+                patchwork.advance(ctx);
+                self.sessions.record_stored(session, bytes);
             }
         }
     }
@@ -159,7 +173,7 @@ impl Mirrors {
     }
 
     pub fn handle_sent(&mut self, now: Time, feed: FeedKey, feed_id: u64, next: Index) {
-        if let Some(receiver) = self.receiver(feed) {
+        if let Some(receiver) = self.receiver(feed, feed_id) {
             receiver.handle_sent(now, feed_id, next);
         }
     }
@@ -172,7 +186,7 @@ impl Mirrors {
         feed_id: u64,
         status: FeedStatus,
     ) {
-        if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
+        if let Some(receiver) = self.receiver(feed, feed_id).filter(|receiver| receiver.source.1 == from) {
             receiver.handle_status(now, feed_id, status);
         }
         if let Some(inflow) =
@@ -216,12 +230,9 @@ impl Mirrors {
     }
 
     fn receivers(&mut self) -> impl Iterator<Item = &mut MirrorReceiver> {
-        let mirrors = self
-            .lanes
-            .values_mut()
-            .flat_map(|lane| lane.mirrors.values_mut())
-            .flat_map(|mirror| [mirror.receiver.as_mut(), mirror.retired.as_mut().map(|(it, _)| it)]);
-        mirrors.chain(self.backfills.values_mut().map(|backfill| backfill.receiver.as_mut())).flatten()
+        let mirrors =
+            self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut()).flat_map(Mirror::receivers);
+        mirrors.chain(self.backfills.values_mut().flat_map(|backfill| &mut backfill.receiver))
     }
 
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
@@ -256,9 +267,9 @@ impl Mirrors {
         {
             let lane = self.lanes.get_mut(&stream.lane);
             let mirror = lane.and_then(|it| it.mirrors.get_mut(&stream.origin)).expect("it was just listed");
-            let session = mirror.receiver.as_ref().expect("it has records ready").session();
+            let session = mirror.receiver.as_ref().map(MirrorReceiver::session);
             let bytes = mirror.store_next(ctx, stream);
-            self.sessions.record_stored(session, bytes);
+            session.into_iter().for_each(|session| self.sessions.record_stored(session, bytes));
             self.unsynced_bytes += bytes;
             self.reported = None;
             ready.extend(turn(ctx, stream, mirror));
@@ -292,6 +303,7 @@ impl Mirrors {
         for (&lane, LaneMirrors { mirrors, .. }) in &self.lanes {
             for (&origin, mirror) in mirrors {
                 self.has_arrivals |= mirror.receiver.as_ref().is_some_and(MirrorReceiver::is_ready);
+                self.has_arrivals |= mirror.patchwork.is_some();
                 ready.extend(turn(ctx, Stream { lane, origin }, mirror));
             }
         }
@@ -430,7 +442,9 @@ type Turn = Reverse<(u64, Stream)>;
 
 /// None if the stream has nothing that may be stored.
 fn turn(ctx: &NodeContext, stream: Stream, mirror: &Mirror) -> Option<Turn> {
-    mirror.receiver.as_ref().filter(|it| it.is_ready() && it.is_trusted(ctx))?;
+    if !mirror.patchwork.as_ref().is_some_and(|it| it.is_ready()) {
+        mirror.receiver.as_ref().filter(|it| it.is_ready() && it.is_trusted(ctx))?;
+    }
     let ahead = ctx.store.tip(stream).closed.0.saturating_sub(ctx.tip(stream.lane).deps[stream.origin].0);
     Some(Reverse((ahead, stream)))
 }

@@ -25,6 +25,7 @@ mod mirrors;
 mod missed_trims;
 mod outflow;
 mod partial;
+mod patchwork;
 mod receiver;
 mod refill;
 mod sender;

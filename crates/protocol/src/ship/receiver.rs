@@ -148,6 +148,10 @@ impl MirrorReceiver {
         SessionKey { node: self.source.1, is_backfill: self.feed.is_backfill }
     }
 
+    pub fn has_feed(&self, feed_id: u64) -> bool {
+        (self.first_feed_id..=self.feed_id).contains(&feed_id)
+    }
+
     pub fn is_answered(&self) -> bool {
         self.heard.is_some()
     }
@@ -203,7 +207,7 @@ impl MirrorReceiver {
         records: Vec<Record>,
     ) -> u64 {
         let last = records.last().map_or(0, Record::index);
-        if !(self.first_feed_id..=self.feed_id).contains(&feed_id) || last < self.expected {
+        if !self.has_feed(feed_id) || last < self.expected {
             return 0;
         }
         if from > self.expected {

@@ -22,13 +22,9 @@ fn was_here(ctx: &NodeContext, tombstone: &Tombstone) -> bool {
         || tombstone.newest.epoch() <= RemoteRegions::admitted_here(ctx)[tombstone.newest.origin()]
 }
 
-/// The cutoffs that this region would take over with another region's record, if there are any.
-pub(super) fn missed_cutoffs(ctx: &NodeContext, record: &Record) -> Option<Cutoffs> {
-    let mut cutoffs = None::<Cutoffs>;
-    for (_, tombstone) in foreign_tombstones(&ctx.store, record).filter(|(_, it)| !was_here(ctx, it)) {
-        cutoffs.get_or_insert_default().shards.raise(tombstone.shard, tombstone.cutoff);
-    }
-    cutoffs
+/// The tombstones of another region's record that would become trims of this one.
+pub(super) fn missed_tombstones(ctx: &NodeContext, record: &Record) -> impl Iterator<Item = Tombstone> {
+    foreign_tombstones(&ctx.store, record).map(|(_, it)| it).filter(|it| !was_here(ctx, it))
 }
 
 /// What was trimmed before this region joined the cluster. The lane commits that as a trim of its own, so

@@ -186,3 +186,35 @@ fn a_new_region_gets_each_shard_of_a_retired_region_from_a_survivor_that_has_it(
     let new = add_region(&mut world, Some(SOUTH));
     assert_eq!(world.replay(new, &[2]), entries);
 }
+
+/// BUG-3620.
+#[test]
+fn a_new_region_gets_from_a_third_a_shard_that_its_origin_has_trimmed() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    let entries = fill(&mut world, 1);
+    trim(&mut world, EAST, &[1]);
+    let new = add_region(&mut world, Some(WEST));
+    assert_eq!(world.replay(new, &[1]), entries);
+}
+
+/// BUG-2651. Shards 1 and 2 share their records. Of shard 0, both survivors have trimmed a part, and one has trimmed all.
+#[test]
+fn a_new_region_joins_survivors_copies_that_lack_different_shards() {
+    let (mut world, _) = cluster(&[3, 3, 3, 3]);
+    fill(&mut world, 0);
+    trim(&mut world, WEST, &[0]);
+    let (session, mut entries) = (world.new_session(EAST), [const { Vec::new() }; 3]);
+    for number in 0..300 {
+        entries[number % 3].push(world.append_sized(session, &[number as u32 % 3], 30_000));
+        world.run_for(SECOND / 200);
+    }
+    world.run_for(2 * SECOND);
+    trim(&mut world, SOUTH, &[0, 2]);
+    trim(&mut world, WEST, &[1]);
+    world.destroy_region(EAST);
+    world.order(WEST, AdminCommand::Retire(EAST));
+    world.run_for(20 * SECOND);
+    let new = add_region(&mut world, None);
+    assert_eq!([1, 2].map(|shard| world.replay(new, &[shard])), entries[1..]);
+    assert_eq!(read(&mut world, new, Start::Oldest).as_ref(), Ok(&entries[0]));
+}
