@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit::{Retain, Session, Start, Until};
-use sennit_sim::{Restores, Shape};
+use sennit_sim::{Party, Restores, Shape};
 use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
@@ -212,8 +212,15 @@ fn a_restore_refuses_if_one_lane_has_expired_beyond_its_point() {
 fn a_restore_keeps_the_order_of_a_region_that_only_reads() {
     let mut it = start(3);
     create(&mut it, "orders", Retain::Forever);
+    it.world.run_for(3 * SECOND);
     await_uploads(&mut it);
-    it.world.isolate(FAR);
+    let mut splits = Vec::new();
+    for (one, other) in [(EAST, FAR), (EAST, WEST), (FAR, WEST)] {
+        let parties = |region| Vec::from_iter(it.world.nodes_of(region).into_iter().map(Party::Node));
+        let both_ways = |one| parties(other).into_iter().flat_map(move |other| [(one, other), (other, one)]);
+        splits.push(Vec::from_iter(parties(one).into_iter().flat_map(both_ways)));
+    }
+    splits.iter().flatten().for_each(|(from, to)| it.world.cut(*from, *to));
     for (number, region) in [EAST, FAR].repeat(4).into_iter().enumerate() {
         it.run_in(region, async move |session| {
             let topic = session.client().topic("orders").await.unwrap();
@@ -221,8 +228,11 @@ fn a_restore_keeps_the_order_of_a_region_that_only_reads() {
         });
         it.world.run_for(SECOND / 10);
     }
-    it.world.mend_all();
-    it.world.run_for(3 * SECOND);
+    // The writers are at rest by the time that the west admits their entries, so none of their epochs records its order.
+    for links in splits {
+        links.into_iter().for_each(|(from, to)| it.world.mend(from, to));
+        it.world.run_for(3 * SECOND);
+    }
     await_uploads(&mut it);
     let before = [EAST, WEST, FAR].map(|region| topics(&mut it, region));
     it.restore(EAST);
