@@ -159,6 +159,8 @@ impl StorageConfig {
         Options {
             segment_bytes: self.segment_bytes.unwrap_or(usual.segment_bytes),
             cache_bytes: self.cache_bytes.unwrap_or(usual.cache_bytes),
+            // A block has 2 MiB of many shards. With room for only a few, each shard's reader would download it again.
+            min_object_cache_bytes: 32 << 20,
             reserve_bytes: self.reserve_bytes.unwrap_or(usual.reserve_bytes),
             max_bytes: self.max_bytes,
             compact_after: self.compact_after.or(usual.compact_after),

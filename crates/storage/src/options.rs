@@ -26,6 +26,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// Memory for the newest committed records of all streams together. Their admissions take up to an eighth more.
     pub cache_bytes: u64,
+    /// Blocks from the bucket get half of `cache_bytes` again, and at least this.
+    pub min_object_cache_bytes: u64,
     /// The disk counts as full once less than this is free. The default is lowered to a
     /// twentieth of a small disk or quota.
     pub reserve_bytes: u64,
@@ -49,6 +51,7 @@ impl Default for Options {
         Self {
             segment_bytes: 256 << 20,
             cache_bytes: 256 << 20,
+            min_object_cache_bytes: 0,
             reserve_bytes: DEFAULT_RESERVE_BYTES,
             max_bytes: None,
             retain_bytes: None,

@@ -1,8 +1,8 @@
 //! The directories and blocks that a node has lately read from its bucket. A page is much smaller than a block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 
 use sennit_wire::Record;
 
@@ -28,6 +28,7 @@ impl ObjectCache {
 pub(super) struct Lru<T> {
     max_bytes: u64,
     contents: Mutex<Contents<T>>,
+    loaded: Condvar,
 }
 
 #[derive(Debug)]
@@ -35,26 +36,43 @@ struct Contents<T> {
     /// Each with its size, and when it was last used.
     values: BTreeMap<CacheKey, (Arc<T>, u64, u64)>,
     by_use: BTreeMap<u64, CacheKey>,
+    loading: BTreeSet<CacheKey>,
     uses: u64,
     bytes: u64,
 }
 
 impl<T> Lru<T> {
     fn new(max_bytes: u64) -> Self {
-        let contents = Contents { values: BTreeMap::new(), by_use: BTreeMap::new(), uses: 0, bytes: 0 };
-        Self { max_bytes, contents: Mutex::new(contents) }
+        let contents = Contents {
+            values: BTreeMap::new(),
+            by_use: BTreeMap::new(),
+            loading: BTreeSet::new(),
+            uses: 0,
+            bytes: 0,
+        };
+        Self { max_bytes, contents: Mutex::new(contents), loaded: Condvar::new() }
     }
 
-    /// `load` gives a value and its size. It runs outside the lock, so two threads may both run it.
+    /// `load` gives a value and its size. Readers of many shards want the same block at once, so a thread waits for
+    /// one that is loading it already. If that fails, each tries for itself, so that timeouts do not add up.
     pub fn get(&self, key: CacheKey, load: impl FnOnce() -> io::Result<(T, u64)>) -> io::Result<Arc<T>> {
         let lock = || self.contents.lock().expect("nothing panics under this lock");
-        let mut contents = lock();
+        let contents = lock();
+        let is_first = !contents.loading.contains(&key);
+        let waited = self.loaded.wait_while(contents, |it| it.loading.contains(&key));
+        let mut contents = waited.expect("nothing panics under this lock");
         let (value, bytes) = match contents.remove(key) {
             Some(cached) => cached,
             None => {
+                contents.loading.extend(is_first.then_some(key));
                 drop(contents);
-                let (value, bytes) = load()?;
+                let outcome = load();
                 contents = lock();
+                if is_first {
+                    contents.loading.remove(&key);
+                    self.loaded.notify_all();
+                }
+                let (value, bytes) = outcome?;
                 contents.remove(key);
                 (Arc::new(value), bytes)
             }
@@ -81,5 +99,27 @@ impl<T> Contents<T> {
         self.by_use.remove(&used);
         self.bytes -= bytes;
         Some((value, bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// BUG-2780.
+    #[test]
+    fn a_block_that_is_being_loaded_is_not_loaded_again() {
+        let cache = Lru::new(10);
+        thread::scope(|scope| {
+            let load = || {
+                scope.spawn(|| assert_eq!(*cache.get((1, 0), || Ok(("second", 1))).unwrap(), "first"));
+                thread::sleep(Duration::from_millis(50));
+                Ok(("first", 1))
+            };
+            cache.get((1, 0), load).unwrap();
+        });
     }
 }

@@ -117,7 +117,7 @@ impl ArchiveStore {
             marker: Marker::Unknown,
             moved_at: None,
             streams: BTreeMap::new(),
-            cache: Arc::new(ObjectCache::new(options.cache_bytes / 2)),
+            cache: Arc::new(ObjectCache::new(options.min_object_cache_bytes.max(options.cache_bytes / 2))),
             fallbacks: BTreeMap::new(),
             ready: VecDeque::new(),
             running: BTreeMap::new(),
