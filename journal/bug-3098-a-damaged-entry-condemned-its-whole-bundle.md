@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Compacted records are repaired a block of up to 256 KiB at a time. If every replica has damage somewhere in the same block, and no bucket or other region has it, `accept-loss` takes all of its entries, even those that some disk has whole.
+**What happens.** Records are repaired a block or bundle at a time, of up to 256 KiB. A disk mends one bad sector in a compacted block by itself. If every replica has worse damage in the same block, or any in a bundle or in a pack from 0.5, `accept-loss` takes all of its entries, unless a bucket or another region has them.
 
 **How to avoid it.** Give the region a bucket, and replace a disk that reports damage.
 
@@ -14,10 +14,14 @@
 
 **The fix.** The catalog remembers where the replaced records are, for as long as their segment lasts. A read that finds a bundle damaged goes on with those, and only a record that fails too becomes a gap. Its peers then have it.
 
-**The cost.** About 200 bytes of memory for each bundle, until its records' segment is compacted.
+A pack has XOR parity, one sector for each 256 KiB, and narrower stripes in an extent under 128 KiB (`format/pack/parity.rs`). A background job mends a damaged block with it, and stores the rows as it would a peer's.
+That works even if every replica has damaged the same entry.
 
-**What is left.** Once a segment is compacted, its records are in a pack's compressed blocks, and a node that was sent a bundle never had its records. Either still becomes a gap as a whole.
-Replicas divide their blocks differently, so mending one would take an exchange of damaged copies, entry by entry, checked against the block's sum. That has not been tried.
-`open_bug_damage_to_a_pack_costs_only_the_damaged_record` shows it.
+**Why not an exchange of damaged copies.** Replicas divide their blocks differently, and a damaged zstd frame does not decompress. A pack's entries have no checksums of their own, so nothing could vouch for the parts.
 
-**The test.** `damage_to_a_bundle_costs_only_the_records_whose_first_copies_are_damaged_too`. Mutant 3098.
+**The cost.** About 200 bytes of memory for each bundle, until its records' segment is compacted. Packs are 2 to 3% larger. Older ones are read as before.
+
+**What is left.** Parity does not mend two bad sectors in one group, or an extent's table. A bundle in a segment has none, once its first copies are gone. Each of these costs entries only if it meets damage on every other replica.
+`open_bug_two_bad_sectors_cost_no_whole_block` shows the first.
+
+**The tests.** `damage_to_a_bundle_costs_only_the_records_whose_first_copies_are_damaged_too` and `a_pack_mends_a_bad_byte_or_sector_by_itself`. Mutant 3098.

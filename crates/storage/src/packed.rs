@@ -9,6 +9,7 @@ use crate::disk::{Disk, read_or_zero};
 use crate::format::BLOCK_BYTES;
 use crate::format::index::ExtentTable;
 use crate::format::names::SegmentId;
+use crate::format::pack::parity::{self, Stripes};
 use crate::format::pack::{Block, POINTER_BYTES, PackDirectory, PackTable, PackedShard, Section};
 use crate::span::{ReadFault, Span};
 
@@ -96,7 +97,16 @@ impl<'a> PackedSpan<'a> {
     /// The same rows, with only the chunks in these frames.
     pub fn rows(&self, block: &Block, frames: &[Section]) -> Result<Vec<Record>, ReadFault> {
         let reads = reads_of(block, frames).into_iter().map(|range| Ok((range.start, self.read(range)?)));
-        let reads = reads.collect::<io::Result<Vec<_>>>()?;
+        self.rows_in(&reads.collect::<io::Result<Vec<_>>>()?, block, frames)
+    }
+
+    /// Each of `reads` is an offset, and the bytes there.
+    fn rows_in(
+        &self,
+        reads: &[(u64, Vec<u8>)],
+        block: &Block,
+        frames: &[Section],
+    ) -> Result<Vec<Record>, ReadFault> {
         let open =
             |fragment: &Section| reads.iter().find_map(|(offset, bytes)| fragment.open(*offset, bytes));
         let decode = || {
@@ -106,6 +116,26 @@ impl<'a> PackedSpan<'a> {
         let mut rows = decode().ok_or(self.damaged(block.first..=block.last()))?;
         rows.retain(|row| self.span.first <= row.index() && row.first_index() <= self.span.last);
         Ok(rows)
+    }
+
+    /// Like [`Self::whole_rows`], for a block that may be damaged.
+    pub fn mended_rows(&self, block: &Block) -> Result<Vec<Record>, ReadFault> {
+        let sections_of = |block: &Block| [block.headers].into_iter().chain(block.frames.all());
+        let sections = self.table.blocks.iter().flat_map(sections_of).chain(self.table.shard_pages.all());
+        let end = sections.map(|section| section.range().end).max().unwrap_or(0).min(self.span.log_bytes);
+        // A pack from before format 7 has other bytes in place of parity, and those mend nothing.
+        let (stripes, mut reads) =
+            (Stripes::of(self.table.blocks[0].headers.offset.min(end)..end), Vec::new());
+        for section in sections_of(block) {
+            let mut stored = self.read(section.range())?;
+            if !section.is_intact(&stored) {
+                for (group, parity) in stripes.groups_of(&section) {
+                    parity::mend(&section, &mut stored, group.start, &self.read(group)?, self.read(parity)?);
+                }
+            }
+            reads.push((section.offset, stored));
+        }
+        self.rows_in(&reads, block, &block.frames.all())
     }
 
     pub fn prefetch(&self, block: &Block, frames: &[Section]) {

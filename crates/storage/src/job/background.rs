@@ -50,6 +50,8 @@ pub enum BackgroundJob {
     Scrub(Span),
     /// Reads the front of a piece that was taken for damaged.
     Reread(Stream, Piece, Span),
+    /// Reads what parity can save of a damaged piece of a pack.
+    Mend(Piece, Span),
     /// Reads the directory of a pack, of this size, that start-up could not.
     OpenPack(SegmentId, u64),
     /// Verifies the first records of the spans.
@@ -86,6 +88,7 @@ pub enum BackgroundOutcome {
     /// The records that were intact, up to the first that was not.
     ReadBack(Vec<RangeInclusive<Index>>, Option<ReadFault>),
     Reread(Stream, Piece, Option<ReadFault>),
+    Mended(Stream, Piece, Vec<Record>),
     PackOpened(SegmentId, u64, Box<Opened>),
     Scrubbed {
         through: Index,
@@ -167,6 +170,16 @@ impl BackgroundJob {
             }
             Self::Reread(stream, piece, span) => {
                 BackgroundOutcome::Reread(stream, piece, scrub(&span, disk, scratch).2)
+            }
+            Self::Mend(piece, span) => {
+                let rows = PackedSpan::open(&span, disk).map(|packed| {
+                    packed
+                        .blocks(span.first)
+                        .flat_map(|(_, block)| packed.mended_rows(block))
+                        .flatten()
+                        .collect()
+                });
+                BackgroundOutcome::Mended(span.extent.stream, piece, rows.unwrap_or_default())
             }
             Self::OpenPack(id, file_bytes) => match open_pack(disk, id, file_bytes) {
                 Ok(opened) => BackgroundOutcome::PackOpened(id, file_bytes, Box::new(opened)),

@@ -68,6 +68,7 @@ impl Store {
             .or_else(|| self.plan_state_files())
             .or_else(|| self.plan_installs())
             .or_else(|| self.plan_rescan())
+            .or_else(|| self.plan_mending())
             .or_else(|| self.plan_indexes_and_trim_scans());
         let background_job =
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
@@ -189,6 +190,7 @@ impl Store {
                 fault.into_iter().for_each(|fault| self.handle_fault(fault));
             }
             BackgroundOutcome::Reread(stream, piece, fault) => self.handle_reread(stream, &piece, fault),
+            BackgroundOutcome::Mended(stream, piece, rows) => self.handle_mended(stream, &piece, rows),
             BackgroundOutcome::PackOpened(id, file_bytes, opened) => {
                 self.handle_pack_opened(id, file_bytes, *opened)
             }

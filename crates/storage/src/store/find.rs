@@ -334,6 +334,10 @@ impl Store {
         for piece in lost.collect::<Vec<_>>() {
             let (first, last) = (piece.first, piece.last);
             self.catalog.invalidate_live_bytes(stream, first..=last);
+            if self.catalog.segments[&extent.segment].id.is_pack {
+                self.retries.unmended.push((stream, piece.clone()));
+                self.background.due = true;
+            }
             let log = self.catalog.stream(stream);
             log.damaged = log.unrepaired().cloned().chain([piece]).collect();
             log.extent_map.carve(first..=last);

@@ -1,8 +1,8 @@
-//! A read error may pass, so whatever the disk has failed to read is tried again each minute.
+//! A read error may pass, so whatever the disk has failed to read is tried again each minute. Damage to a pack may be mended.
 
-use sennit_wire::Stream;
+use sennit_wire::{Record, Stream};
 
-use super::Store;
+use super::{Space, Store};
 use crate::extent_map::Piece;
 use crate::format::names::SegmentId;
 use crate::job::background::BackgroundJob;
@@ -17,6 +17,8 @@ pub struct Retries {
     pub wait_ms: u64,
     /// Those that have yet to have their turn.
     left: Vec<Unread>,
+    /// The damaged pieces of packs whose parity has yet to be tried.
+    pub unmended: Vec<(Stream, Piece)>,
 }
 
 #[derive(Debug)]
@@ -29,7 +31,7 @@ enum Unread {
 impl Store {
     pub(super) fn plan_retry(&mut self) -> Option<BackgroundJob> {
         if self.retries.wait_ms == 0 && self.retries.left.is_empty() {
-            self.retries = Retries { wait_ms: REST_MS, left: self.list_unread() };
+            (self.retries.wait_ms, self.retries.left) = (REST_MS, self.list_unread());
         }
         while let Some(unread) = self.retries.left.pop() {
             self.retries.wait_ms = REST_MS;
@@ -46,6 +48,31 @@ impl Store {
             }
         }
         None
+    }
+
+    pub(super) fn plan_mending(&mut self) -> Option<BackgroundJob> {
+        // The rows are written again, which takes an open segment and room.
+        while self.writer.open_segment().is_some()
+            && self.space() != Space::Exhausted
+            && let Some((stream, piece)) = self.retries.unmended.pop()
+        {
+            if self.is_damaged(stream, &piece) {
+                let span = self.catalog.span(&piece, &(piece.first..=piece.last));
+                return Some(BackgroundJob::Mend(piece, span));
+            }
+        }
+        None
+    }
+
+    /// The rows are stored as a peer's would be.
+    pub(super) fn handle_mended(&mut self, stream: Stream, piece: &Piece, rows: Vec<Record>) {
+        if !rows.is_empty() && self.is_damaged(stream, piece) {
+            let (lane, origin, tip) = (stream.lane, stream.origin, self.log(stream).tip.index());
+            tracing::info!(%lane, %origin, index = piece.first, last = piece.last, "mending records by their parity");
+            let rows =
+                rows.iter().filter(|row| row.index() <= tip).filter_map(|row| row.tail_from(piece.first));
+            rows.for_each(|row| self.add(row));
+        }
     }
 
     fn list_unread(&self) -> Vec<Unread> {

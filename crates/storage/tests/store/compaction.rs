@@ -351,17 +351,41 @@ fn an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment() 
     assert!(checkpoints <= 3, "{checkpoints} checkpoints");
 }
 
-/// Its peers may have lost the same block, each to damage in another record.
+/// Packs the records with these options, damages the pack around record 20, and checks that they can all be read.
+fn assert_mends(options: Options, records: &[Record], harm: impl Fn(&Rig, &str, usize)) {
+    let mut rig = Rig::new(Options { cache_bytes: 0, ..options });
+    rig.add_each(records, 1);
+    (0..3).for_each(|_| rig.pass_a_minute());
+    let (.., needle) = entries(records).swap_remove(19);
+    for name in rig.files(".pack") {
+        let offset = rig.contents(&name).windows(needle.len()).position(|bytes| bytes == needle);
+        offset.into_iter().for_each(|offset| harm(&rig, &name, offset));
+    }
+    assert_eq!(rig.ask(REMOTE, from(20), Want::Bundles, 1), Answer::Missing);
+    assert_eq!(rig.gaps(REMOTE), [], "whole records were given up");
+    let Answer::Records(mended) = rig.ask(REMOTE, from(20), Want::Bundles, 1) else {
+        panic!("it is missing")
+    };
+    let (first, last) = (mended[0].first_index() as usize, mended[0].index() as usize);
+    assert_eq!(entries(&mended), entries(&records[first - 1..last]));
+}
+
+/// BUG-3098. Its peers may have lost the same block, each to damage in another record.
+#[test]
+fn a_pack_mends_a_bad_byte_or_sector_by_itself() {
+    assert_mends(compacting(), &noises(1..=300), |rig, name, offset| rig.flip(name, offset));
+    for count in [1000, 4000] {
+        assert_mends(Options::default(), &noises(1..=count), |rig, name, offset| {
+            rig.disk.write_at(name, offset as u64 / 4096 * 4096, &[0; 4096]).unwrap()
+        });
+    }
+}
+
 #[test]
 #[ignore = "open bug: BUG-3098"]
 #[should_panic(expected = "whole records were given up")]
-fn open_bug_damage_to_a_pack_costs_only_the_damaged_record() {
-    let records = noises(1..=300);
-    let (mut rig, (.., needle)) = (packed(&records), entries(&records).swap_remove(19));
-    for name in rig.files(".pack") {
-        let offset = rig.contents(&name).windows(needle.len()).position(|bytes| bytes == needle);
-        offset.into_iter().for_each(|offset| rig.flip(&name, offset));
-    }
-    assert_eq!(rig.ask(REMOTE, from(20), Want::Bundles, 1), Answer::Missing);
-    assert_eq!(rig.gaps(REMOTE), [(20, 20)], "whole records were given up");
+fn open_bug_two_bad_sectors_cost_no_whole_block() {
+    assert_mends(Options::default(), &noises(1..=1000), |rig, name, offset| {
+        [offset, offset + 5000].into_iter().for_each(|offset| rig.flip(name, offset))
+    });
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! pack       pointer  extent…  directory  directory  pointer
-//! extent     block…  shard page…  table      consecutive rows of one stream
+//! extent     block…  shard page…  [parity]  table      consecutive rows of one stream
 //! block      headers  frame…                 about 256 KiB of those rows
 //!
 //! directory  each extent's stream, range of records, last stream state and table
@@ -10,7 +10,7 @@
 //! shard page each shard's newest stamp and size, and which blocks have it
 //! ```
 //!
-//! A *row* is a record or a bundle. Everything but the pointers is a [`Section`], and a section's checksum
+//! A *row* is a record or a bundle. Everything but the pointers and the [parity] is a [`Section`], and a section's checksum
 //! is kept in whatever points to it, so no stale or misplaced write can pass for one.
 //!
 //! A reader of all shards reads an extent from start to end. A reader of one shard reads the table, one shard
@@ -19,6 +19,7 @@
 
 mod block;
 mod delta;
+pub mod parity;
 mod section;
 mod writer;
 

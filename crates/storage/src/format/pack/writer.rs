@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use sennit_wire::{Index, Record, Shard, Wire};
 
+use super::parity::ParityWriter;
 use super::section::PackOutput;
 use super::{
     Block, MAX_EXTENT_BLOCKS, POINTER_BYTES, PackDirectory, PackListing, PackTable, PackedShard, Section,
@@ -31,6 +32,7 @@ pub struct PackWriter {
     held: Option<(Record, RangeInclusive<Index>)>,
     held_size: ListedSize<u32>,
     table: PackTable,
+    parity: ParityWriter,
     shards: BTreeMap<Shard, PackedShard>,
     rows: Vec<Record>,
     rows_bytes: usize,
@@ -53,6 +55,7 @@ impl PackWriter {
             held: None,
             held_size: ListedSize::default(),
             table: PackTable::default(),
+            parity: ParityWriter::default(),
             shards: BTreeMap::new(),
             rows: Vec::new(),
             rows_bytes: 0,
@@ -106,7 +109,13 @@ impl PackWriter {
             packed.bytes += chunk.bytes.len() as u32;
             packed.blocks |= 1 << self.table.blocks.len();
         }
+        self.add_to_parity(block.headers.offset);
         self.table.blocks.push(block);
+    }
+
+    /// Adds all that has been put from this offset on.
+    fn add_to_parity(&mut self, offset: u64) {
+        self.parity.add(offset, &self.out.bytes[(offset - self.out.offset) as usize..]);
     }
 
     fn reads_back(&self, block: &Block, rows: &[Record]) -> bool {
@@ -126,9 +135,12 @@ impl PackWriter {
         self.end_block();
         let Some((last, held)) = self.held.take() else { return };
         let shards: Vec<_> = mem::take(&mut self.shards).into_values().collect();
+        let pages_at = self.out.end();
         for page in shards.chunks(SHARDS_IN_A_PAGE) {
             self.table.shard_pages.0.push((page[0].shard, self.out.put(&page.to_vec().to_bytes())));
         }
+        self.add_to_parity(pages_at);
+        self.out.bytes.extend(mem::take(&mut self.parity).finish());
         self.listings.push(PackListing {
             stream: last.header().stream,
             first: *held.start(),
