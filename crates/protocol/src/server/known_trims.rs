@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{InventoryVersion, Lane, NodeId, Stream, Time};
+use sennit_wire::{Index, InventoryVersion, Lane, NodeId, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::keep::history::HistoryKeeper;
@@ -22,12 +22,15 @@ pub(super) struct KnownTrims {
     ticked_at: Option<Time>,
     /// This node's first inventory after its last pause. A node's word from before it had that one may have waited in a socket.
     woken: Option<InventoryVersion>,
+    /// Each lane's last record here at that time.
+    ends_when_woken: Vec<Index>,
 }
 
 impl KnownTrims {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], history: &mut HistoryKeeper) {
         if self.has_just_woken(ctx.now) {
             self.confirmed.clear();
+            self.ends_when_woken = replicas.iter().map(|it| ctx.store.last(it.log().lane).index).collect();
             self.woken = Some(history.ask_for_inventories(ctx));
         }
         self.ticked_at = Some(ctx.now);
@@ -35,7 +38,7 @@ impl KnownTrims {
             let lane = replica.log().lane;
             if !self.confirmed.contains(&lane)
                 && replica.is_verified(ctx)
-                && (self.has_caught_up(replica) || self.has_witness(ctx, replica, history))
+                && (self.has_caught_up(ctx, replica) || self.has_witness(ctx, replica, history))
             {
                 self.confirmed.insert(lane);
             }
@@ -45,16 +48,20 @@ impl KnownTrims {
     /// Whether the replica may give readers what it has.
     pub fn may_serve(&self, ctx: &NodeContext, replica: &Replica) -> bool {
         let is_confirmed = self.confirmed.contains(&replica.log().lane) && replica.is_verified(ctx);
-        !self.has_just_woken(ctx.now) && (is_confirmed || self.has_caught_up(replica))
+        !self.has_just_woken(ctx.now) && (is_confirmed || self.has_caught_up(ctx, replica))
     }
 
     fn has_just_woken(&self, now: Time) -> bool {
         self.ticked_at.is_some_and(|at| now - at > MAX_PAUSE_WITH_KNOWN_TRIMS)
     }
 
-    /// After a pause, a replica may only believe that it is still a member.
-    fn has_caught_up(&self, replica: &Replica) -> bool {
-        self.woken.is_none() && replica.serves_reads()
+    /// After a pause, a replica may only believe that it is still a member. A head knows once it has committed a new record.
+    fn has_caught_up(&self, ctx: &NodeContext, replica: &Replica) -> bool {
+        let lane = replica.log().lane;
+        let has_led_since = |end: &Index| {
+            replica.as_head().is_some() && replica.is_active(ctx) && ctx.tip(lane).position.index > *end
+        };
+        replica.serves_reads() && self.ends_when_woken.get(usize::from(lane.0)).is_none_or(has_led_since)
     }
 
     fn has_witness(&self, ctx: &NodeContext, replica: &Replica, history: &HistoryKeeper) -> bool {
