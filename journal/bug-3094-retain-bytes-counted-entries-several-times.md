@@ -10,7 +10,7 @@
 A trimmed queue kept the total high, so copies counted again. And a trim of the first shard made an entry count for nothing, so disks filled. A total from the time of writing cannot know what is erased later.
 
 **The fix.** Each extent and object is measured from what it holds, in four tallies that each count another copy (`storage/src/counted.rs`). The region sums each tally, and goes by the largest, which is never too high.
-Headers are as they were in format 6.
+A copy's own header goes with it, since a second independent test found that those left 17% of 100-byte entries on 16 shards. Records' headers are as they were in format 6.
 
 **The cost.** A node walks the entries of each record that it stores, which has not been timed. Indexes, packs and objects list about 15 more bytes for each extent, behind a flag in its size. Those from before the upgrade count as they did.
 If trims leave different copies of different entries, the largest tally is too low. The region then keeps more entries than it must, in no more disk than they would need untrimmed.

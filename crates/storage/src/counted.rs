@@ -17,7 +17,7 @@
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub, SubAssign};
 
-use sennit_wire::{ChunkEntry, CommitHeader, Decoder, Encoder, Malformed, Record, Schema, Shard, Wire};
+use sennit_wire::{CommitHeader, Decoder, Encoder, Malformed, Record, Schema, Shard, Wire};
 
 const TALLIES: usize = 4;
 
@@ -33,23 +33,23 @@ impl CountedBytes {
         let changes = if record.is_bundle() { 0 } else { record.changes().len() as u64 };
         let mut counted = Self::in_each(record.bytes().len() as u64) - Self([changes, changes, changes, 0]);
         for chunk in record.chunks() {
-            for entry in chunk.entries().map_while(Result::ok) {
+            for (entry, bytes) in chunk.entries_with_sizes() {
                 if let Some(atomic) = &entry.atomic {
-                    counted -= Self::elsewhere(chunk.shard, &atomic.shards, &entry);
+                    counted -= Self::elsewhere(chunk.shard, &atomic.shards, entry.data, bytes as u64);
                 }
             }
         }
         counted
     }
 
-    /// How much of the entry each tally counts in other copies than the one on `shard`.
-    fn elsewhere(shard: Shard, shards: &[Shard], entry: &ChunkEntry) -> Self {
+    /// How many of the `bytes` that an entry takes on `shard` each tally counts in its other copies instead.
+    fn elsewhere(shard: Shard, shards: &[Shard], payload: &[u8], bytes: u64) -> Self {
         // A group's log has only the header of a commit.
-        let log = CommitHeader::of(shards, entry.data).map(|commit| commit.log);
+        let log = CommitHeader::of(shards, payload).map(|commit| commit.log);
         let others = shards.iter().filter(|it| Some(**it) != log);
         let before = others.clone().filter(|it| **it < shard).count() as u64;
         let after = others.filter(|it| **it > shard).count() as u64;
-        let (bytes, copies) = (entry.data.len() as u64, before + 1 + after);
+        let copies = before + 1 + after;
         let middle = match copies {
             1 | 2 => bytes / copies,
             _ if before > 0 && after > 0 => bytes / (copies - 2),
@@ -147,5 +147,27 @@ impl<N: Wire + Copy + Into<u64> + TryFrom<u64>> Wire for ListedSize<N> {
         let bytes = number & !HAS_TALLIES;
         let counted = CountedBytes::in_each(bytes) - uncounted;
         Ok(Self { bytes: N::try_from(bytes).map_err(|_| Malformed("a size is too large"))?, counted })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{AtomicHeader, ChunksBuilder, Header, Shards, Stamp};
+
+    use super::*;
+
+    /// BUG-3094.
+    #[test]
+    fn the_headers_of_an_entrys_copies_count_once_too() {
+        let shards: Shards = (0..16).map(Shard).collect();
+        let with_copies = |copies| {
+            let mut chunks = ChunksBuilder::default();
+            for shard in shards.iter().take(copies) {
+                let atomic = AtomicHeader { shards: shards.clone(), reservation: Stamp::ZERO };
+                chunks.add(*shard, Stamp::ZERO, Some(atomic), "entry".into());
+            }
+            Record::build(Header::default(), &[], &mut chunks)
+        };
+        assert_eq!(CountedBytes::of(&with_copies(16)).largest(), with_copies(1).bytes().len() as u64);
     }
 }

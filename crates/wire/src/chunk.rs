@@ -131,6 +131,18 @@ impl<'a> ShardChunk<'a> {
             (!input.is_empty()).then(|| take_entry(&mut input, &mut last).inspect_err(|_| input = &[]))
         })
     }
+
+    /// The entries before any error, each with the bytes that it takes. Those of the first include the chunk's header.
+    pub fn entries_with_sizes(&self) -> impl Iterator<Item = (ChunkEntry<'a>, usize)> + use<'a> {
+        let (mut input, mut last) = (self.entries, DeltaBase::at_start(self.newest, self.time_ms));
+        let mut left = self.bytes.len();
+        std::iter::from_fn(move || {
+            let entry = take_entry(&mut input, &mut last).ok()?;
+            let bytes = left - input.len();
+            left = input.len();
+            Some((entry, bytes))
+        })
+    }
 }
 
 impl ChunkParts<'_> {
