@@ -12,6 +12,14 @@
 
 **Cause, from reading.** The regions order the partition differently, so a commit becomes the offset of its first missing record. A fetch names no group, so the broker cannot leave the later ones out.
 
-**Remedy.** None has been tried. A wrong guess of a fetch's group would skip records, which is worse.
+**Why no fix is safe.** Take two groups that stand at the same offset, of which only one has had the later records elsewhere. If their consumers share a host and a token, and have librdkafka's defaults, their fetches are the same.
+Each has a connection of its own for those, apart from its coordinator's. One answer must serve both, so it repeats records for one, or skips them for the other.
+
+| Way to tell them apart | Outcome |
+|---|---|
+| Match a fetch with a member, by its token, host, client id and offset | Tried on real processes, by giving two groups one client id under the present filter. The other group lost 100 of its 101 records. |
+| Give a commit a leader epoch that names its group, for the client to send back | Tried with librdkafka against Apache Kafka. It went from `OffsetFetch` straight to `Fetch`, with no `OffsetForLeaderEpoch` to carry it. |
+| Go by Java's default client id, which has the group's name | Not built. A member that seeks to that offset, to rebuild its state, sends the same fetch as one that resumes, and would lose records. |
+| Give the group offsets of its own | Not built. Its lag would be wrong, and so would any offset that its program stores. |
 
 **Test.** Its scripts in [testing/reproductions](../testing/reproductions/list.txt), which are expected to fail.
