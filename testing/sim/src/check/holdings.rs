@@ -347,6 +347,23 @@ impl Layout<'_> {
             || [range.first - 1, range.last + 1].into_iter().flat_map(holders).any(can_take)
     }
 
+    /// Whether some part of it could go only to neighbours that have no room. A merge needs half as much again as it
+    /// copies, for padding and an index, since one that filled a disk would cost that node its lanes.
+    fn lacks_room(&self, range: &HeldRange) -> bool {
+        let cuts = self.ranges().flat_map(|(.., it)| [it.first, it.last + 1]);
+        let cuts = BTreeSet::from_iter(cuts.filter(|cut| (range.first..=range.last + 1).contains(cut)));
+        cuts.iter().zip(cuts.iter().skip(1)).any(|(&first, &end)| {
+            let stores = self.servers.iter().map(|(_, server)| server.store());
+            let stores = stores
+                .filter(|store| store.pieces(self.stream, range.first - 1..=range.last + 1).next().is_some());
+            let (holders, heirs): (Vec<_>, Vec<_>) =
+                stores.partition(|store| store.holds(self.stream, first..=end - 1));
+            let room_bytes = heirs.iter().map(|store| store.spare_bytes()).max();
+            holders.len() <= self.world.shape.tuning.replicas.into()
+                && room_bytes.is_some_and(|room| room <= range.bytes_within(first..=end - 1) * 3 / 2)
+        })
+    }
+
     fn zone(&self, node: NodeId) -> &str {
         self.world.cluster.nodes().find(|(_, it)| it.id == node).map_or("", |(_, it)| &it.zone)
     }
@@ -358,6 +375,7 @@ impl Layout<'_> {
             !is_growing
                 && store.pieces(self.stream, range.indexes()).all(|it| !self.is_pinned(store, &it))
                 && self.keeps_its_zones_without(*node, range)
+                && !self.lacks_room(range)
         };
         let movable: Vec<_> =
             self.ranges().filter(is_movable).map(|(node, _, range)| (node, range.indexes())).collect();
