@@ -3,6 +3,8 @@
 //! Programs on the real SDK append in each way that a raise must keep right, and note what they were told. Their notes are
 //! then held against what every region has, what its follower got, and what a group did.
 
+mod restless;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -62,6 +64,7 @@ struct Books {
     followed: BTreeMap<Origin, Vec<Note>>,
     deleted: BTreeSet<TopicId>,
     raised_to: u32,
+    restless: restless::Notes,
 }
 
 struct Program {
@@ -353,6 +356,7 @@ impl Reshapes {
                 _ => _ = self.world.spawn(process, program.work_in_group()),
             }
         }
+        outputs.push(self.start_restless_programs(&processes, &topic));
         outputs
     }
 
@@ -410,6 +414,7 @@ impl Reshapes {
                 (!followed().starts_with(&notes)).then(|| "K4: a follower lacks entries".into())
             });
             assert_in_order(&notes, "the topic");
+            self.outwait(|_| books.borrow().restless.obstacle(region, &notes));
             all = BTreeSet::from_iter(notes);
             let Books { acknowledged, refused, deleted, raised_to, .. } = &*books.borrow();
             assert_eq!(
