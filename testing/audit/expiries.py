@@ -166,12 +166,10 @@ class Expiries:
 
     @staticmethod
     def due(reading: Reading, log: list[sennit.Entry]) -> list[sennit.Stamp]:
-        """The log up to the reader's last entry. From `oldest`, each chain begins apart, since each expires apart."""
-        got, begun, due = set(reading.got), set[tuple[int, str]](), []
+        """The log up to the reader's last entry. It begins with the first that the reader got, unless that asked for all."""
+        due = list[sennit.Stamp]()
         for entry in log:
-            [chain] = [(shard, entry.origin) for shard in entry.shards if 0 <= shard - reading.topic < MAX_SHARDS]
-            if reading.start == "beginning" or reading.start == "end" and begun or chain in begun or entry.stamp in got:
-                begun.add(chain)
+            if reading.start == "beginning" or due or entry.stamp == reading.got[0]:
                 due.append(entry.stamp)
             if entry.stamp == reading.got[-1]:
                 break

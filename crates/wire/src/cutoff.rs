@@ -41,6 +41,25 @@ pub struct SharedCutoff {
     pub is_held: bool,
 }
 
+/// How far in the region's order its own retention has got on one lane. Other lanes may have yet to get as far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Expired {
+    /// For every shard, whatever its retention.
+    pub all: PerOrigin<Stamp>,
+    /// For the shards that have the region's retention.
+    pub default: PerOrigin<Stamp>,
+    /// For topics that have, or once had, a retention of their own.
+    pub topics: BTreeMap<TopicId, PerOrigin<Stamp>>,
+}
+
+impl Expired {
+    pub fn merge(&mut self, other: &Self) {
+        self.all.merge(&other.all);
+        self.default.merge(&other.default);
+        other.topics.iter().for_each(|(topic, place)| self.topics.entry(*topic).or_default().merge(place));
+    }
+}
+
 impl SharedCutoff {
     /// The most that the SDK puts in one request, which is well within what [a node decodes](crate::Request::from_client).
     pub const MAX_IN_REQUEST: usize = 1024;

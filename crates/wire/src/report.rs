@@ -279,6 +279,8 @@ pub struct RegionReport {
     pub disagrees_about: Option<Origin>,
     /// It is out of reach of this node, and of the region of every node that has lately pinged this one.
     pub has_no_path: bool,
+    /// How long ago this node last heard from it, directly or not. None if it has not since it started.
+    pub silent_ms: Option<u64>,
 }
 
 /// The region's history, by this node's range map. A range is consecutive records that the same nodes hold.

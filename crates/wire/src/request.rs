@@ -287,6 +287,7 @@ pub enum Response {
     Cutoffs {
         id: u64,
         cutoffs: Vec<SharedCutoff>,
+        expired: Box<crate::Expired>,
     },
     Settings {
         id: u64,

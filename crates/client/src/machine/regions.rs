@@ -33,7 +33,7 @@ const IN_REACH_PATIENCE: Duration = Duration::from_secs(10);
 pub struct HearFromRegions {
     /// It must have an entry, since an empty epoch may never be admitted.
     since: Option<Epoch>,
-    /// It fails once every node that answers has a later wall clock.
+    /// Set if the epoch is another client's, and may be [too old](Self::is_too_late).
     until_ms: Option<u64>,
     began_at: Option<Time>,
     /// For each region that has answered, the newest epoch in which it had an entry by then.
@@ -135,6 +135,17 @@ impl HearFromRegions {
         awaited
     }
 
+    /// Whether the answers to another client's epoch may be old ones. Wall clocks can all be wrong, so it also goes by how long
+    /// each region has been silent, which nodes measure by their monotonic clocks.
+    fn is_too_late(&self, reports: &[Report], view: &View) -> bool {
+        let Some(until_ms) = self.until_ms else { return false };
+        let living = || reports.iter().flat_map(|it| &it.regions).filter(|it| !it.retired);
+        let is_recent = |ms| Duration::from_millis(ms) <= view.tuning.timeout.saturating_mul(2);
+        let is_silent =
+            |origin| !living().any(|it| it.origin == origin && it.silent_ms.is_some_and(is_recent));
+        reports.iter().all(|it| it.wall_ms > until_ms) || living().any(|it| is_silent(it.origin))
+    }
+
     fn first_unheard(&self, view: &View) -> Option<Origin> {
         self.awaited(view).first().copied()
     }
@@ -230,7 +241,7 @@ impl Operation for HearFromRegions {
             let pause = ((ctx.now - began_at) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             (self.due_at, self.is_asking) = (ctx.now + pause, false);
             let reports: Vec<_> = answers.into_iter().filter_map(|(_, report)| report).collect();
-            if self.until_ms.is_some_and(|until| reports.iter().all(|it| it.wall_ms > until)) {
+            if self.is_too_late(&reports, ctx.view) {
                 return Some(self.timeout_error(ctx));
             }
             self.handle_reports(&reports, ctx.view);

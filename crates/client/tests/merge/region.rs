@@ -169,7 +169,12 @@ impl Region {
                 self.post(world, || Message::Response(node, Response::Verified { id, has_diverged: false }));
             }
             Request::Cutoffs { id, .. } => {
-                self.post(world, || Message::Response(node, Response::Cutoffs { id, cutoffs: Vec::new() }));
+                self.post(world, || {
+                    Message::Response(
+                        node,
+                        Response::Cutoffs { id, cutoffs: Vec::new(), expired: Box::default() },
+                    )
+                });
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
             Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {

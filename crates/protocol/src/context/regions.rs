@@ -451,8 +451,11 @@ impl RemoteRegions {
             let relayed = ctx.known.regions.regions.get(&origin).and_then(|it| it.relayed);
             relayed.is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT)
         };
+        let heard_at =
+            |origin| ctx.known.regions.regions.get(&origin).and_then(|it| it.heard.max(it.relayed));
         let report = |origin| RegionReport {
             origin,
+            silent_ms: heard_at(origin).map(|at| (ctx.now - at).as_millis() as u64),
             reachable: ctx.known.regions.is_reachable(ctx.now, origin),
             admitted: Self::known_admitted(ctx, origin)[ctx.setup.origin],
             retired: ctx.map.retired.contains(&origin),

@@ -9,7 +9,7 @@ use sennit_wire::{
 use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::keep::history::doubtful_end;
-use crate::keep::retention::{Retention, cutoffs_of};
+use crate::keep::retention::{Retention, cutoffs_of, expired_of};
 use crate::lane::clocks::lane_clocks;
 use crate::lane::log::has_uncommitted_trim;
 use crate::lane::replica::Replica;
@@ -313,7 +313,13 @@ impl Server {
                 let response = if !selection.fits(ctx.setup.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
                 } else if replica.is_some_and(|it| self.known_trims.may_serve(ctx, it)) {
-                    Response::Cutoffs { id, cutoffs: cutoffs_of(ctx, stream, selection) }
+                    let expired =
+                        replica.map(|it| expired_of(&it.log().state, &selection)).unwrap_or_default();
+                    Response::Cutoffs {
+                        id,
+                        cutoffs: cutoffs_of(ctx, stream, selection),
+                        expired: expired.into(),
+                    }
                 } else {
                     Response::Read { id: ReadId { cursor: id, serial: 0 }, answer: ReadAnswer::Elsewhere }
                 };

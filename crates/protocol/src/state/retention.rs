@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sennit_storage::Trim;
 use sennit_wire::{
-    Cutoffs, Epoch, EpochVector, Index, Origin, PerOrigin, ShardStamps, Stamp, StreamState, Wire,
+    Cutoffs, Epoch, EpochVector, Expired, Index, Origin, PerOrigin, ShardStamps, Stamp, StreamState, Wire,
 };
 
 use super::legacy::SUSPENSION_AGE_MS;
@@ -35,6 +35,8 @@ pub(crate) struct RetentionState {
     pub checked: EpochVector,
     #[wire(since = 7)]
     pub holds: Holds,
+    #[wire(since = 7)]
+    pub expired: Expired,
 }
 
 impl RetentionState {
@@ -52,6 +54,7 @@ impl RetentionState {
                 point.regions = change.regions;
             }
             RetentionChange::Checked(shipped) => self.checked.merge(&shipped),
+            RetentionChange::Expired(expired) => self.expired.merge(&expired),
             RetentionChange::Age(ages) => self.ages = ages,
             RetentionChange::Cutoffs(origin, change) => {
                 let cutoffs = self.cutoffs.entry(origin).or_default();
@@ -93,6 +96,7 @@ impl RetentionState {
             topic_ages: BTreeMap::new(),
             is_suspended: self.is_suspended(),
             checked: EpochVector::default(),
+            expired: Expired::default(),
             ..self.clone()
         }
     }
@@ -149,6 +153,9 @@ pub(crate) enum RetentionChange {
     /// Explicit cutoffs, with a hold on the entries that they newly pass.
     #[wire(tag = 7, since = 7)]
     HeldCutoffs(Origin, ShardStamps),
+    /// The horizons that the record's trims and cutoffs went by.
+    #[wire(tag = 8, since = 7)]
+    Expired(Box<Expired>),
 }
 
 impl RetentionChange {

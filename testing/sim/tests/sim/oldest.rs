@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use sennit::{Bookmark, ReadError, Session, Start, Until};
+use futures::StreamExt;
+use sennit::{Bookmark, ReadError, Retain, Session, Start, Until};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Shape, World};
 use sennit_wire::{Lane, Origin, ReadAnswer, Response};
@@ -46,7 +47,7 @@ fn assert_no_read_is_overtaken(delay: Duration) {
     world.finish();
 }
 
-/// One lane is trimmed past an entry that another still has, but has dropped nothing as new of the shard that is read.
+/// One lane is trimmed past an entry that another still has. A reader that has lost nothing gets it.
 #[test]
 fn a_read_from_the_oldest_entry_gets_what_one_lane_keeps_behind_another_lanes_trim() {
     let mut shape = Shape::plain(1);
@@ -55,13 +56,56 @@ fn a_read_from_the_oldest_entry_gets_what_one_lane_keeps_behind_another_lanes_tr
     world.drop_messages(|it| matches!(it.to_head(), Some((Lane(1), HeadMessage::Horizons(..)))));
     let session = world.new_session(Origin(0));
     // Shards 0 and 3 share a lane.
-    let [_, kept, _] = [0, 1, 3].map(|shard| world.append_in_turn(session, shard, 1));
+    let [kept, _] = [1, 3].map(|shard| world.append_in_turn(session, shard, 1));
     world.run_for(Duration::from_secs(3));
     let reader = world.read(session, &[0, 1], Start::Oldest, Until::End);
     world.run_until("the read to end", |it| it.reading(reader).ending.is_some());
     assert_eq!(world.reading(reader).delivered, kept);
     world.clear_filter();
     world.finish();
+}
+
+/// BUG-3155. One lane has yet to drop what has expired, which comes before entries that the others have dropped.
+#[test]
+fn a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire() {
+    let age = Duration::from_secs(2);
+    for (own, other) in [
+        (Retain::Default, Retain::Default),
+        (Retain::Default, Retain::Forever),
+        (Retain::For(age), Retain::Forever),
+    ] {
+        let mut shape = Shape::plain(2);
+        shape.storage.retain_age = Some(age);
+        let mut world = World::healthy(shape);
+        let processes = [Origin(0), Origin(1)].map(|region| world.new_process(region));
+        let append = |world: &mut World, data: &'static str| {
+            for process in &processes {
+                let client = process.client();
+                world.block_on(process, async move {
+                    for (name, shards, retain) in [("other", 1, other), ("own", 6, own)] {
+                        for shard in client.create_topic_with(name, shards, retain).await.unwrap().shards() {
+                            client.session().append(shard, data).await.unwrap();
+                        }
+                    }
+                });
+            }
+            world.run_for(age / 4);
+        };
+        append(&mut world, "old");
+        world.drop_messages(|it| matches!(it.to_head(), Some((Lane(1), HeadMessage::Horizons(..)))));
+        world.run_for(2 * age);
+        append(&mut world, "new");
+        let client = processes[0].client();
+        world.block_on(&processes[0], async move {
+            let read = async |name| {
+                let topic = client.topic(name).await.unwrap();
+                let reader = client.session().read([&topic], Start::Oldest, Until::End).await.unwrap();
+                reader.map(|entry| entry.unwrap().data).collect::<Vec<_>>().await
+            };
+            assert_eq!(read("own").await, ["new"; 12]);
+            assert!(other != Retain::Forever || read("other").await.len() == 4);
+        });
+    }
 }
 
 async fn first_entry(session: &Session, shard: u32, bookmark: &Bookmark) -> Result<Vec<u8>, ReadError> {

@@ -989,6 +989,20 @@ fn a_replica_whose_clock_is_behind_finishes_no_trim_that_began_long_ago() {
     assert_eq!(entries_left(&mut world, &processes[0]), 13);
 }
 
+/// BUG-3546.
+#[test]
+fn no_old_trim_is_finished_in_a_long_split_though_every_clock_calls_it_recent() {
+    let (mut world, processes) = start_with_unfinished_trims();
+    world.mend_all();
+    world.run_for(ms(3000));
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+    world.run_for(ms(60_000));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.jump_wall_clock(node, -60_000));
+    run_a_brief_replica_behind(&mut world, ms(60_000));
+    assert_eq!(entries_left(&mut world, &processes[0]), 13);
+}
+
 #[test]
 fn a_replica_finishes_no_trim_that_began_over_a_timeout_ago() {
     let (mut world, processes) = start_with_unfinished_trims();

@@ -1,10 +1,10 @@
 //! Finding how far a reader's shards are trimmed, and starting beyond that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, Origin, PerOrigin, Refusal, Request, Response, Selection, Shard,
-    SharedCutoff, Stamp, Stream, shard_ranges,
+    Bookmark, BookmarkPart, Expired, Lane, Origin, PerOrigin, Refusal, Request, Response, Selection, Shard,
+    SharedCutoff, Stamp, Stream, TopicId, shard_ranges,
 };
 
 use crate::machine::OpContext;
@@ -16,6 +16,8 @@ pub struct FindCutoffs {
     /// None once it has been answered.
     pub calls: BTreeMap<Stream, Option<CallId>>,
     found: BTreeMap<Shard, PerOrigin<Stamp>>,
+    /// The furthest horizons on each topic's lanes. None is the numbered shards.
+    expired: BTreeMap<Option<TopicId>, Expired>,
 }
 
 impl FindCutoffs {
@@ -34,6 +36,23 @@ impl FindCutoffs {
         Ok(is_done.then(|| SharedCutoff::group(self.found.clone().into_iter())))
     }
 
+    /// Has the shards begin after all that has expired on any of their lanes. Streams drop their entries at different
+    /// moments, so what is left of one may come before a hole in another.
+    pub fn skip_expired(&self, bookmark: &mut Bookmark) {
+        let mut all = PerOrigin::default();
+        self.expired.values().for_each(|expired| all.merge(&expired.all));
+        let part = |(topic, expired): (&Option<TopicId>, &Expired)| {
+            let mut began = *topic.and_then(|id| expired.topics.get(&id)).unwrap_or(&expired.default);
+            began.merge(&all);
+            let shards = vec![topic.map_or((Shard(0), Shard(u32::MAX.into())), TopicId::shard_range)];
+            BookmarkPart { shards, began, ..BookmarkPart::default() }
+        };
+        let parts = self.expired.iter().map(part).filter(|part| part.began != PerOrigin::default());
+        if let Ok(skipped) = Bookmark::from_parts(bookmark.cluster, parts) {
+            bookmark.advance_to(&skipped);
+        }
+    }
+
     fn poll_stream(
         &mut self,
         ctx: &mut OpContext,
@@ -45,8 +64,13 @@ impl FindCutoffs {
             self.calls.entry(stream).or_insert_with(|| Some(ctx.ask(Target::Replica(stream.lane), request)));
         match call.and_then(|call| ctx.calls.take(call)) {
             None => {}
-            Some(Response::Cutoffs { cutoffs, .. }) => {
+            Some(Response::Cutoffs { cutoffs, expired, .. }) => {
                 *call = None;
+                let topics = match selection {
+                    Selection::All => BTreeSet::from([None]),
+                    Selection::Only(shards) => shards.iter().map(|shard| shard.topic()).collect(),
+                };
+                topics.into_iter().for_each(|topic| self.expired.entry(topic).or_default().merge(&expired));
                 for SharedCutoff { shards, place, .. } in cutoffs {
                     shards.into_iter().for_each(|shard| self.found.entry(shard).or_default().merge(&place));
                 }

@@ -304,15 +304,10 @@ impl Pass {
         if !self.is_seeking || cutoffs.is_empty() {
             return Err(trimmed(ctx, origin));
         }
-        self.skip(ctx, cutoffs);
+        skip_cutoffs(&mut self.bookmark, cutoffs);
+        self.find_cutoffs = Some(FindCutoffs::default());
+        self.move_on(ctx);
         Ok(true)
-    }
-
-    fn skip(&mut self, ctx: &mut OpContext, cutoffs: Vec<SharedCutoff>) {
-        if !cutoffs.is_empty() {
-            skip_cutoffs(&mut self.bookmark, cutoffs);
-            self.move_on(ctx);
-        }
     }
 
     /// Whether it would, once it had skipped these. One cutoff makes a part on each lane of its shards (BUG-1160).
@@ -360,6 +355,7 @@ impl Pass {
         }
         if !self.merge.position.covers(&start) {
             self.bookmark.began.merge(&start);
+            self.find_cutoffs = Some(FindCutoffs::default());
             self.move_on(ctx);
         }
         if let Some(find) = &mut self.find_cutoffs
@@ -367,8 +363,16 @@ impl Pass {
             // Shards that join a cursor late would hear too late what retention has dropped. So that is asked first.
             && (self.merge.has_all_answers() || !self.would_share_cursors(ctx.view, &cutoffs))
         {
+            let (before, is_trimmed) = (self.bookmark.clone(), !cutoffs.is_empty());
+            skip_cutoffs(&mut self.bookmark, cutoffs);
+            // Shards that have lost nothing have no holes.
+            if is_trimmed || self.lead.is_some() {
+                self.find_cutoffs.iter().for_each(|find| find.skip_expired(&mut self.bookmark));
+            }
             (self.find_cutoffs, has_news) = (None, true);
-            self.skip(ctx, cutoffs);
+            if !before.covers(&self.bookmark) {
+                self.move_on(ctx);
+            }
         }
         if let Some(search) = &mut self.end_search
             && search.poll(ctx, &self.lanes)?

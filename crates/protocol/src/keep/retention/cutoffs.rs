@@ -13,15 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Cutoffs, EpochVector, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, ShardStamps,
-    SharedCutoff, Stamp, Stream,
+    Cutoffs, EpochVector, Expired, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard,
+    ShardStamps, SharedCutoff, Stamp, Stream,
 };
 
 use super::size::place_at;
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::messages::TopicHorizons;
-use crate::state::legacy::{SUSPENSION_AGE_MS, can_store_holds};
+use crate::state::legacy::{SUSPENSION_AGE_MS, can_store_holds, can_store_horizons};
 use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
@@ -58,7 +58,7 @@ impl TopicHorizons {
         default: &OrderPlace,
         shipped: &EpochVector,
     ) {
-        let none = Cutoffs::default();
+        let (none, mut has_raised) = (Cutoffs::default(), false);
         for origin in ctx.setup.cluster.origins() {
             let limit = |place: &OrderPlace| place[origin].min(Stamp::end_of(shipped[origin]));
             let before = builder.state.retention.cutoffs.get(&origin).unwrap_or(&none);
@@ -69,6 +69,7 @@ impl TopicHorizons {
             topics.retain(|topic, stamp| before.topics.get(topic).is_none_or(|before| before < stamp));
             if !topics.is_empty() || limit(default) > before.default {
                 reached!("a lane raised its cutoffs for retention");
+                has_raised = true;
                 raise(
                     ctx,
                     builder,
@@ -77,7 +78,41 @@ impl TopicHorizons {
                 );
             }
         }
+        if has_raised {
+            let logged = &builder.state.retention.expired.topics;
+            let topics = self.topics.iter().map(|(topic, place)| (*topic, within(place, shipped)));
+            let topics =
+                topics.filter(|(topic, place)| !logged.get(topic).copied().unwrap_or_default().covers(place));
+            let expired =
+                Expired { default: within(default, shipped), topics: topics.collect(), ..Expired::default() };
+            log_expired(ctx, builder, expired);
+        }
     }
+}
+
+/// As much of a horizon as every region has admitted.
+pub(super) fn within(horizon: &OrderPlace, shipped: &EpochVector) -> OrderPlace {
+    let mut place = OrderPlace::default();
+    for (origin, epoch) in shipped.iter() {
+        place[origin] = horizon[origin].min(Stamp::end_of(epoch));
+    }
+    place
+}
+
+pub(super) fn log_expired(ctx: &NodeContext, builder: &mut RecordBuilder, expired: Expired) {
+    if can_store_horizons(ctx.store.version()) && expired != Expired::default() {
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::Expired(expired.into()))));
+    }
+}
+
+/// What the lane has logged of its horizons, with only the selection's topics.
+pub(crate) fn expired_of(state: &LaneState, selection: &Selection) -> Expired {
+    let (logged, cutoffs) = (&state.retention.expired, &state.retention.cutoffs);
+    let shards = if let Selection::Only(shards) = selection { &shards[..] } else { &[] };
+    let topics = shards.iter().filter_map(|shard| shard.topic());
+    let own = topics.filter(|topic| cutoffs.values().any(|it| it.topics.contains_key(topic)));
+    let topics = own.map(|topic| (topic, logged.topics.get(&topic).copied().unwrap_or_default())).collect();
+    Expired { topics, ..*logged }
 }
 
 /// The ages that topics are kept for.

@@ -22,12 +22,12 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Epoch, EpochVector, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream, StreamState,
-    Time,
+    Epoch, EpochVector, Expired, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream,
+    StreamState, Time,
 };
 
-pub(crate) use self::cutoffs::cutoffs_of;
-use self::cutoffs::{drop_unused_ages, raise_shards, topic_ages, trim_shards};
+pub(crate) use self::cutoffs::{cutoffs_of, expired_of};
+use self::cutoffs::{drop_unused_ages, log_expired, raise_shards, topic_ages, trim_shards, within};
 use self::deleted::DeletedSweep;
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::service::Retention;
@@ -304,6 +304,14 @@ impl Trimmer {
         let regions = ctx.setup.cluster.regions.len() as u8;
         if self.lane == ctx.setup.layout.epoch_lane() && self.may_name_false_witness(ctx, builder, regions) {
             return;
+        }
+        if trim.through.entries > before.entries
+            && let Some(expired) = self.policy.in_force(ctx, shipped)
+        {
+            let all = within(&expired.lowest(), &expired.shipped);
+            if !builder.state.retention.expired.all.covers(&all) {
+                log_expired(ctx, builder, Expired { all, ..Expired::default() });
+            }
         }
         self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions });
     }

@@ -22,7 +22,7 @@ impl Catalogue {
             .collect()
     }
 
-    /// The same for every group, since a release before format 7 lengthened a log only when a member joined.
+    /// The same for every group, since an older release lengthened a log only when a member joined.
     pub(super) fn all_lengthened_group_logs(&self) -> Vec<TopicDefinition> {
         self.topics
             .values()

@@ -1,0 +1,26 @@
+# BUG-3155: a read from `oldest` had holes after its first entry
+
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That can be so while a split keeps older entries for another region, in a region that was just restored or added,
+between two topics, or if a replica lags at that moment.
+
+**How to avoid it.** Read from a time that is within the retention. That fails if any entry is missing.
+
+**How it showed.** The audit found it, and the manual then called it a limit.
+
+**Cause.** Retention's horizon is a place in the region's order, but each stream gets there at its own moment. A reader began each stream where that stream began.
+
+**Fix.** A lane logs the horizon that its trims and cutoffs go by. A reader whose shards have lost entries begins beyond the furthest such horizon on its lanes, and asks again if it is overtaken before its first entry.
+All that it so passes has expired here, and every region has admitted it.
+
+Two simpler ways would have hidden entries that must be kept. A copy's first record may show another region's trim, and not this one's. And a lane without shards of a topic takes that topic's cutoff to be the region's.
+
+**What is left.** A region keeps what another has yet to admit, and recovery reads that from `oldest`, so a reader may not pass it. To leave no hole then, retention would have to stop for every origin. Topics with different retentions have no common horizon.
+
+**Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
+
+**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
+In its one run, 1 of 61 readers lacked five remote entries. That reader began as two nodes were wiped, and the cause was not traced.
