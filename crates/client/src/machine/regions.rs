@@ -6,7 +6,7 @@
 //! A retired region cannot answer, so the survivors answer for it: their records say how much of it they have admitted.
 //!
 //! A full disk takes no entry to send round, and nothing else shows that a region's word is recent. So a full region can
-//! only learn that the others are retired.
+//! only learn here that the others are retired.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -111,6 +111,11 @@ impl HearFromRegions {
     pub fn only(mut self, regions: &[Origin]) -> Self {
         self.spared.extend((0..MAX_ORIGINS as u8).map(Origin).filter(|origin| !regions.contains(origin)));
         self
+    }
+
+    /// Waits for none of these, which must not be retired.
+    pub fn except(self, spared: Vec<Origin>) -> Self {
+        Self { spared, ..self }
     }
 
     /// In a split, it waits for the regions on this side instead of failing.

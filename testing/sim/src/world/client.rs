@@ -28,6 +28,8 @@ pub(super) struct SimClient {
     pub appends: Vec<(AppendId, SessionId, Attempt)>,
     pub operations: Vec<(Arc<WakeFlag>, Operation)>,
     programs: Vec<(Arc<WakeFlag>, Program)>,
+    /// The other clients of its process, whose programs its own may wake.
+    pub siblings: Vec<ClientId>,
     inbox: Vec<ClientEvent>,
     life: Life,
 }
@@ -86,6 +88,7 @@ impl World {
             operations,
             programs,
             inbox,
+            siblings: Vec::new(),
             life: Life::Awake,
         });
         self.alarms.push(self.now);
@@ -185,6 +188,11 @@ impl World {
             while bell.0.swap(false, Ordering::Relaxed) {
                 program(machine, self.now, &bell.clone().into());
                 machine.take_wakers().into_iter().for_each(Waker::wake);
+            }
+        }
+        for sibling in self.clients[id.0].siblings.clone() {
+            if self.clients[sibling.0].programs.iter().any(|(bell, _)| bell.0.load(Ordering::Relaxed)) {
+                self.wake_client(sibling);
             }
         }
     }

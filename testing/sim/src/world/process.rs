@@ -53,6 +53,14 @@ impl World {
         Process { id, application, waker }
     }
 
+    /// Lets the process connect to another region, whatever is cut between the nodes. Otherwise it reaches only its own.
+    pub fn let_reach(&mut self, process: &Process, region: Origin) {
+        let there = self.new_process(region);
+        process.application.borrow().reach(&there.application.borrow(), there.waker.clone());
+        self.clients[process.id.0].siblings.push(there.id);
+        self.clients[there.id.0].siblings.push(process.id);
+    }
+
     pub fn spawn<T: 'static>(
         &mut self,
         process: &Process,

@@ -667,11 +667,32 @@ fn a_trim_on_a_full_disk_goes_to_the_earlier_floor() {
     assert_earlier_floor_is_used((world, processes));
 }
 
+/// BUG-483.
+#[test]
+fn a_trim_on_a_full_disk_goes_to_the_earlier_floor_beside_another_region() {
+    let (mut world, processes) = start_with_an_unused_floor();
+    world.let_reach(&processes[0], WEST);
+    assert_earlier_floor_is_used((world, processes));
+}
+
 #[test]
 #[ignore = "open bug: BUG-483"]
 #[should_panic(expected = "Err(RegionUnheard")]
-fn open_bug_a_trim_on_a_full_disk_goes_to_the_earlier_floor_beside_another_region() {
+fn open_bug_it_does_so_though_its_client_reaches_only_its_own_region() {
     assert_earlier_floor_is_used(start_with_an_unused_floor());
+}
+
+#[test]
+fn a_trim_on_a_full_disk_stops_at_a_group_that_only_another_region_has() {
+    let (mut world, processes) = start_with_an_unused_floor();
+    world.let_reach(&processes[0], WEST);
+    (0..2).for_each(|_| fill_east(&mut world, Some(0)));
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(matches!(trimmed, Err(SnapshotError::Append(_))), "{trimmed:?}");
+    fill_east(&mut world, None);
+    assert_eq!(entries_left(&mut world, &processes[0]), 1);
 }
 
 fn assert_earlier_floor_is_used((mut world, processes): (World, Vec<Process>)) {
@@ -686,10 +707,9 @@ fn assert_earlier_floor_is_used((mut world, processes): (World, Vec<Process>)) {
 
 /// The record by which west admits the floor comes after a backlog that east has no room for.
 #[test]
-#[ignore = "open bug: BUG-483"]
-#[should_panic(expected = "Err(RegionUnheard")]
-fn open_bug_a_trim_behind_a_snapshot_frees_a_disk_that_has_no_room_for_another_regions_backlog() {
+fn a_trim_behind_a_snapshot_frees_a_disk_that_has_no_room_for_another_regions_backlog() {
     let (mut world, processes) = start_with_an_unused_floor();
+    world.let_reach(&processes[0], WEST);
     world.isolate(WEST);
     run(&mut world, &processes[0], async |session| trim(&session).await.unwrap_err());
     run(&mut world, &processes[1], async |session| {

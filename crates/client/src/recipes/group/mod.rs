@@ -373,7 +373,7 @@ impl Client {
         self.origins().filter(|region| !machine::is_retired(&reports, *region)).collect()
     }
 
-    fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+    pub(crate) fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
         (0..self.shared().state.lock().machine.origins()).map(Origin)
     }
 

@@ -13,6 +13,7 @@
 //! Whoever saves a snapshot chooses its bookmark, and may have no right to trim what that names. So the caller of a
 //! trim names the shards, and the bookmark only says how far.
 
+mod groups;
 mod index;
 
 use std::collections::VecDeque;
@@ -27,7 +28,7 @@ use sennit_wire::{
 };
 
 use self::index::{Manifest, SnapshotIndex};
-use crate::machine::{FindTrimmed, Framed, HearFromRegions};
+use crate::machine::{FindTrimmed, Framed};
 use crate::{
     Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, TopicError, TrimError,
     Until,
@@ -362,23 +363,16 @@ impl Series {
         floor: Option<Floor>,
         shards: &[Shard],
     ) -> Result<Vec<String>, SnapshotError> {
-        let Some(Floor { place: floor, record, until_ms }) =
-            floor.filter(|it| !self.index.is_forged(&it.place))
-        else {
-            return Ok(Vec::new());
-        };
-        let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.shards, **shard)).collect();
-        let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(Vec::new()) };
+        let Some(floor) = floor.filter(|it| !self.index.is_forged(&it.place)) else { return Ok(Vec::new()) };
+        let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.place.shards, **shard)).collect();
+        let Ok(mut before) = floor.place.split(shards.iter().copied()) else { return Ok(Vec::new()) };
         self.check_may_trim()?;
         // The floor must be of this history, even where a group's place stands in for it.
-        self.session.follow(&floor.context()).await?;
-        let (client, mut left_for) = (self.session.client(), Vec::new());
-        if shards.iter().any(|shard| shard.topic().is_some()) {
-            let heard = client.shared().run(HearFromRegions::new(record.map(Stamp::epoch), until_ms)).await;
-            heard.map_err(SnapshotError::RegionUnheard)?;
-            left_for = client.rewind_to_groups(&mut before).await?;
-            left_for.extend(client.rewind_to_kafka_groups(&mut before).await?);
-        }
+        self.session.follow(&floor.place.context()).await?;
+        let left_for = match shards.iter().any(|shard| shard.topic().is_some()) {
+            true => groups::rewind(self.session.client(), &floor, &mut before).await?,
+            false => Vec::new(),
+        };
         self.session.trim(shards, &before).await?;
         Ok(left_for)
     }
