@@ -46,6 +46,7 @@ mod burst;
 mod campaign;
 mod check;
 mod crowd;
+mod cuts;
 mod faults;
 mod heals;
 mod limits;

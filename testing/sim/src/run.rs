@@ -13,6 +13,7 @@ use sennit_wire::Time;
 
 use crate::burst::{self, Burst};
 use crate::check::flow::Flow;
+use crate::cuts::Cuts;
 use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
 use crate::heals::Heals;
 use crate::policy::PolicyChanges;
@@ -177,6 +178,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     if Heals::is_in(seed) {
         let timed = Heals::run(seed, choices, delays);
         tally.evidence.insert((Promise::Splits, "heals timed after a node's fault"), timed);
+    }
+    if Cuts::is_in(seed) {
+        let timed = Cuts::run(seed, choices, delays);
+        tally.evidence.insert((Promise::Splits, "lasting cuts timed inside a region"), timed);
     }
     if Reshapes::is_in(seed) {
         let judged = Reshapes::run(seed, choices);
