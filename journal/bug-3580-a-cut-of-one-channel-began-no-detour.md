@@ -9,6 +9,6 @@
 **Fix.** Only the control channel counts, since it is never quiet. A sender whose data or bulk channel has had no acknowledged connection for a second says so on the control channel, and the receiver then asks for a detour.
 Heartbeats on every channel would have done too, but they would cost an idle region, and would queue behind large records.
 
-**Cost.** Such a cut holds up its two heads for a little over 2 s. A healthy region sends nothing more.
+**Cost.** Such a cut holds up its two heads for about 3 s, on real processes. A healthy region sends nothing more.
 
 **Test.** `a_region_serves_though_one_channel_of_a_link_is_cut`.
