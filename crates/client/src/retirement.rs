@@ -127,6 +127,16 @@ impl Retirement {
             (None, _) if !is_overdue => Ok(Step::Wait),
             (None, Loss::Refuse) => Err(RetireError::Undrained { region }),
             (Some(obstacle), Loss::Refuse) => Err(obstacle),
+            // Nobody can say whether it runs. It may be this machine that is cut off.
+            (Some(silence), Loss::Accept)
+                if survey.of(self.region).is_empty() && survey.survivors_views().next().is_none() =>
+            {
+                if is_overdue {
+                    Err(silence)
+                } else {
+                    Ok(Step::Wait)
+                }
+            }
             // Those that it can reach will pass its entries on to the rest.
             (_, Loss::Accept)
                 if !is_overdue

@@ -122,6 +122,15 @@ fn a_lane_that_has_reported_its_final_epoch_takes_no_late_proposal() {
     assert_eq!(retire(&mut world, FAR, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
 }
 
+/// BUG-3635. The order would be delivered if the operator's link came back, and the region would not have been drained.
+#[test]
+fn no_region_is_retired_on_nobodys_word() {
+    let mut retirement = Retirement::new(&Shape::plain(3).cluster, FAR, Loss::Accept, SECOND);
+    let silence = [const { Vec::new() }; 3];
+    assert_eq!(retirement.decide(Duration::ZERO, &silence).unwrap(), Step::Wait);
+    assert!(matches!(retirement.decide(SECOND, &silence), Err(RetireError::Silent { .. })));
+}
+
 #[test]
 fn a_region_that_is_cut_off_or_silent_is_retired_only_if_the_loss_is_accepted() {
     let mut world = World::healthy(Shape::plain(3));

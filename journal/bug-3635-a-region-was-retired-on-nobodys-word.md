@@ -1,0 +1,11 @@
+# BUG-3635: `retire --accept-loss` skipped the drain if no node had answered
+
+2027-01-09. Severity: critical. Status: fixed.
+
+**How it showed.** An independent test of BUG-3601's first fix had a running region retired, undrained, by a command that had got no report.
+
+**Cause.** A silent region counted as stopped unless some survivor said that it reached it. No survivor had said anything.
+
+**Fix.** It waits for a report from the region or from a survivor, and fails without one.
+
+**Test.** `no_region_is_retired_on_nobodys_word`, with mutant 3635.
