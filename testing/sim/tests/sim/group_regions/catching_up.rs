@@ -24,13 +24,13 @@ fn a_retired_regions_group_is_taken_over_only_with_the_commits_that_another_surv
 /// BUG-3114. The west's cards take about 25 s to bring it the entries that came before the group.
 #[test]
 fn a_region_that_is_copying_a_backlog_does_not_create_a_group_that_is_in_it() {
-    hire_while_copying(Shape::plain(2), |_| {});
+    hire_while_copying(Shape::plain(2), (WEST, 250_000), |_| {});
 }
 
 /// BUG-3634. East reaches one node of the third region, and the west only its others.
 #[test]
 fn nor_does_one_that_is_copying_it_through_different_nodes_of_a_third_region() {
-    hire_while_copying(Shape::plain(3), |world| {
+    hire_while_copying(Shape::plain(3), (EAST, 80_000), |world| {
         let [east, west, third] = [EAST, WEST, FAR].map(|it| world.nodes_of(it));
         for (ones, others) in [(&east[..], &west[..]), (&east, &third[1..]), (&west, &third[..1])] {
             for (one, other) in ones.iter().flat_map(|one| others.iter().map(move |other| (*one, *other))) {
@@ -42,18 +42,18 @@ fn nor_does_one_that_is_copying_it_through_different_nodes_of_a_third_region() {
 }
 
 /// The split heals but for what `cut_again` cuts.
-fn hire_while_copying(mut shape: Shape, cut_again: impl Fn(&mut World)) {
+fn hire_while_copying(mut shape: Shape, (slow, bytes_per_s): (Origin, u64), cut_again: impl Fn(&mut World)) {
     shape.limits.node_bytes_per_s = Some(100 << 20);
     let mut shop = Shop::in_world(World::new(shape, 1));
     shop.trade(2);
-    shop.world.isolate(WEST);
+    shop.world.isolate(slow);
     for _ in 0..60 {
         shop.run(EAST, async |client| client.session().append(0, vec![0; 50_000]).await.unwrap());
         shop.world.run_for(Duration::from_millis(200));
     }
     shop.hire(EAST);
     shop.wait(4);
-    shop.world.nodes_of(WEST).into_iter().for_each(|node| shop.world.limit_card(node, 250_000));
+    shop.world.nodes_of(slow).into_iter().for_each(|node| shop.world.limit_card(node, bytes_per_s));
     shop.world.mend_all();
     cut_again(&mut shop.world);
     shop.wait(1);
@@ -63,7 +63,7 @@ fn hire_while_copying(mut shape: Shape, cut_again: impl Fn(&mut World)) {
         shop.run(WEST, async |client| client.describe_group("pay").await.unwrap().is_home()),
         "it caught up too soon"
     );
-    shop.world.nodes_of(WEST).into_iter().for_each(|node| shop.world.limit_card(node, 100 << 20));
+    shop.world.nodes_of(slow).into_iter().for_each(|node| shop.world.limit_card(node, 100 << 20));
     shop.world.mend_all();
     shop.wait(20);
     shop.assert_paid_once();
