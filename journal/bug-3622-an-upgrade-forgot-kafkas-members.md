@@ -9,6 +9,8 @@
 **Fix.** A record whose time lies that far beyond its own says that the group had members, so the group stays busy until its home says otherwise. For 15 s its coordinator adopts each member that calls in, and begins no generation.
 It then rebalances, since it knows neither what they subscribe to, nor whether any has died.
 
+An independent test of that fix had a member adopted that 0.5.0 had expelled, whose commit rewound the group. Nothing tells it from a true one, so no adopted member's commit may go back.
+
 **Cost.** A consumer that joins such a group just after the upgrade waits up to 17 s. As at any rebalance, a consumer that still has no commit then follows its `auto.offset.reset`.
 
 **Test.** `test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation`.

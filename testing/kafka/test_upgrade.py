@@ -15,9 +15,10 @@ import pytest
 from clients import FRANZ, ClientFailed, Record
 from conftest import running
 from members import Member, commit, describe, poll_until
-from wire import Connection, text
+from wire import Connection, one_topic, text
 
-HEARTBEAT, LEAVE_GROUP, REBALANCE_IN_PROGRESS = 12, 13, 27
+OFFSET_COMMIT, HEARTBEAT, LEAVE_GROUP = 8, 12, 13
+ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS = 22, 27
 RECORDING = Path(__file__).parents[1] / "stored/recordings/0.4.0.tar.xz"
 
 
@@ -84,7 +85,14 @@ def test_members_that_joined_under_the_last_release_keep_their_group_and_their_g
     def heartbeat():
         return broker.call(HEARTBEAT, 0, text("mine") + struct.pack(">i", 3) + text("old")).take("h")[0]
 
+    def commit_as(member, offset):
+        front = text("mine") + struct.pack(">i", 3) + text(member) + bytes(8)
+        answer = broker.call(OFFSET_COMMIT, 2, front + one_topic(topic, [struct.pack(">iqh", 0, offset, 0)]))
+        return [answer.take("ih")[1] for _ in answer.partitions()]
+
     assert heartbeat() == 0
+    assert (commit_as("old", 100), commit_as("expelled", 10)) == ([0], [ILLEGAL_GENERATION])
+    assert broker.call(LEAVE_GROUP, 0, text("mine") + text("expelled")).take("h") == (0,)
     poll_until(lambda: [member.member_id for member in describe(far, "mine").members] == ["works-in-east"])
     new = Member(east, topic, "mine")
     poll_until(lambda: heartbeat() == REBALANCE_IN_PROGRESS, new)

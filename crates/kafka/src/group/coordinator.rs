@@ -331,8 +331,15 @@ impl Coordinator {
                 return Err(ResponseError::InvalidCommitOffsetSize);
             }
         }
+        let goes_back = commits.iter().any(|(partition, new)| {
+            self.log.last_commit(name, partition).is_some_and(|(_, last)| new.offset < last.offset)
+        });
         // The version is taken with the check, so that no later generation's commit has a lower one.
         let version = self.with_members(name, |members, now| {
+            // Release 0.5.0 may have expelled it, and given its partitions to another.
+            if goes_back && members.is_adopted(who.id) {
+                return Err(ResponseError::IllegalGeneration);
+            }
             members.admit_commit(who, generation, now).map(|()| self.log.next_version(change.claim.term))
         })?;
         change.commits =
