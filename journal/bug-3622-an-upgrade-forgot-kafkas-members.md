@@ -1,6 +1,12 @@
 # BUG-3622: the upgrade from 0.5.0 forgot Kafka groups' members
 
-2027-01-09. Severity: critical. Status: fixed.
+2027-01-09. Severity: critical. Status: **partly fixed**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** Each live Kafka group rebalances once, about 17 s after the upgrade from 0.5.0. On a partition that has no commit, a consumer with `auto.offset.reset=latest` skips what is sent while it waits for that.
+
+**How to avoid it.** Give every partition a commit before the upgrade.
 
 **How it showed.** In an independent test of upgrades, a running consumer with no commit was unknown to its upgraded coordinator. It joined again, began at the end, and skipped what had been sent meanwhile. A standby's region also took groups from live members.
 
@@ -10,6 +16,7 @@
 It then rebalances, since it knows neither what they subscribe to, nor whether any has died.
 
 An independent test of that fix had a member adopted that 0.5.0 had expelled, whose commit rewound the group. Nothing tells it from a true one, so no adopted member's commit may go back.
+It also showed that a join stopped the adopted members for the rest of the wait. They now work on until it ends. The rebalance itself cannot be spared, since 0.5.0 stored no assignments.
 
 **Cost.** A consumer that joins such a group just after the upgrade waits up to 17 s. As at any rebalance, a consumer that still has no commit then follows its `auto.offset.reset`.
 

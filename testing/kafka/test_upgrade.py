@@ -96,6 +96,7 @@ def test_members_that_joined_under_the_last_release_keep_their_group_and_their_g
     poll_until(lambda: [member.member_id for member in describe(far, "mine").members] == ["works-in-east"])
     new = Member(east, topic, "mine")
     poll_until(lambda: heartbeat() == REBALANCE_IN_PROGRESS, new)
+    assert "members-from-before-the-upgrade" not in [member.member_id for member in describe(east, "mine").members]
     assert not new.partitions and broker.call(LEAVE_GROUP, 0, text("mine") + text("old")).take("h") == (0,)
     poll_until(lambda: new.partitions, new)
     new.close()

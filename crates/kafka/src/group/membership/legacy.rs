@@ -23,13 +23,17 @@ impl Membership {
         Self { phase: Phase::Stable, protocol_type, members, ..Self::default() }
     }
 
+    pub(super) fn is_adopting(&self) -> bool {
+        self.members.get(PLACEHOLDER).is_some_and(|it| !it.is_dismissed)
+    }
+
     pub fn is_adopted(&self, id: &str) -> bool {
         self.members.get(id).is_some_and(Member::is_unlisted)
     }
 
     /// Returns whether the caller has just become a member.
     pub fn adopt(&mut self, who: Identity, generation: i32, now: Instant) -> bool {
-        let is_adopted = self.members.get(PLACEHOLDER).is_some_and(|it| !it.is_dismissed)
+        let is_adopted = self.is_adopting()
             && generation >= self.generation.max(1)
             && self.members.len() < MAX_MEMBERS
             && who.id.len() <= OVERHEAD_BYTES

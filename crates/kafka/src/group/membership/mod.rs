@@ -222,7 +222,8 @@ impl Membership {
         let member = self.find_in(who, generation, now)?;
         (member.heard_at, member.is_inherited) = (now, false);
         match self.phase {
-            Phase::Joining { .. } => Err(ResponseError::RebalanceInProgress),
+            // No generation can begin during an adoption, so members work on until it ends.
+            Phase::Joining { .. } if !self.is_adopting() => Err(ResponseError::RebalanceInProgress),
             _ => Ok(()),
         }
     }
