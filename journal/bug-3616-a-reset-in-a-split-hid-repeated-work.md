@@ -9,6 +9,8 @@
 **Fix.** A plan counts the resets since the group's creation. Records from those generations move no place, but their claims and overlaps count. A reset rewinds the forks to its start, and keeps them.
 Work by a home that the reset had not heard of is an overlap too, since the group does it again.
 
+At first a move to every region survived the reset, but the old home's work since then counted for all, and an independent test showed the skip. That work is now its own.
+
 **Cost.** Such a range may be wider than what was really done twice.
 
 **Test.** `a_reset_on_either_side_of_a_forced_move_undoes_no_move_and_hides_no_repeats`, and `resets_and_moves_without_a_split_name_no_repeats` for the other side.

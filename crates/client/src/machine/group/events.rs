@@ -120,10 +120,8 @@ impl MemberCore {
         let former = std::mem::replace(&mut self.known_owners, owners);
         self.has_joined |= members.contains(&self.id);
         self.former_ids.retain(|id| members.contains(id));
-        // The group has its places, so a bookmark is of no more use. It can take megabytes.
-        if let Start::Bookmark(_) = self.options.start {
-            self.options.start = Start::Beginning;
-        }
+        // The group has its places, so this is of no more use. As a bookmark, it can take megabytes.
+        self.options.start = Start::Beginning;
         // A member that the plan leaves out has left or was taken for dead. If it is alive, it will be heard again.
         // In a large group, one that was in no plan is waiting for the leader.
         let is_large = self.is_large();

@@ -356,7 +356,13 @@ impl GroupState {
 
     /// A reset replaces places, but undoes no move that it had not heard of, and hides no work that two regions did.
     fn merge_terms_from_before_reset(&mut self, terms: &Terms, places: &Bookmark, time_ms: u64) {
+        let former = self.terms.claim.home;
         self.terms.merge(|| self.progress.row().places().bookmark(), terms, places, time_ms);
+        match (former, self.terms.claim.home) {
+            (Home::Region(former), Home::EveryRegion) => self.progress.give_work_to(former),
+            (Home::EveryRegion, Home::Region(_)) => self.progress.share_rows(),
+            _ => {}
+        }
         if let Home::Region(region) = terms.claim.home {
             self.note_work_unknown_to_reset(region, terms.claim, places, time_ms);
         }

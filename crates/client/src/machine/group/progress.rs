@@ -257,9 +257,11 @@ impl Progress {
         self.legacy_start.filter(|id| row.stretches().any(|it| it.id == *id)).unwrap_or(row.start())
     }
 
-    /// Whether this region has a row of its own, to which it has yet to add any work.
-    pub fn is_unworked_here(&self, home: Home) -> bool {
-        home == Home::EveryRegion && self.shared.places().bookmark().covers(&self.row().places().bookmark())
+    /// Makes all the work since the start one region's own. It had yet to hear that the group runs in every region.
+    pub fn give_work_to(&mut self, region: Origin) {
+        self.own_row(region);
+        let main = &self.shared.main;
+        self.shared = Row::new(Stretch { reached: main.start.clone(), ..main.clone() });
     }
 
     /// The same group's, after a reset.
@@ -317,7 +319,7 @@ impl Progress {
     }
 
     /// With one home, what any region has done is done.
-    fn share_rows(&mut self) {
+    pub fn share_rows(&mut self) {
         self.planners.clear();
         for row in std::mem::take(&mut self.own).into_values() {
             self.shared.merge(row);

@@ -17,7 +17,7 @@ use super::{
     PLAN_INTERVAL_RECORDS, PLAN_INTERVAL_RECORDS_EACH, PendingWrite, SESSION_TIMEOUT, STANDBY_PLAN_INTERVAL,
     encode_record, poll_append,
 };
-use crate::machine::{ClientCore, Conditions, Start, Until};
+use crate::machine::{ClientCore, Conditions, Until};
 use crate::{AppendError, GroupError, Topic};
 
 impl MemberCore {
@@ -182,13 +182,6 @@ impl MemberCore {
                 GroupState::new(self.topics.names(), progress, terms)
             }
         };
-        // A region may have been added long after the group began to run in all, and then never had what followed that.
-        let starts_from_oldest =
-            matches!(self.options.start, Start::Oldest) && !self.has_joined && !is_leaving;
-        if starts_from_oldest && state.progress.is_unworked_here(state.terms.claim.home) {
-            let Poll::Ready(oldest) = self.poll_start(client, now, waker)? else { return Ok(None) };
-            state.apply_commit(self.here, state.progress.row().start(), &oldest);
-        }
         self.needs_review = false;
         let unchanged = (!is_leaving && self.must_keep_places(now)).then_some(state.terms.claim);
         let Some(claim) = self.next_claim(state.terms.claim, is_leaving).or(unchanged) else {

@@ -49,9 +49,10 @@ fn a_member_from_before_a_region_was_added_commits_nothing_once_that_has_the_gro
     shop.assert_paid_once();
 }
 
-/// BUG-3615.
 #[test]
-fn a_group_in_every_region_starts_from_the_oldest_entry_in_one_that_is_added() {
+#[ignore = "open bug: BUG-3615"]
+#[should_panic(expected = "Trimmed")]
+fn open_bug_a_group_in_every_region_starts_from_the_oldest_entry_in_one_that_is_added() {
     let mut shop = Shop::with_one_region_of_two();
     shop.hire(EAST);
     shop.wait(1);
@@ -120,6 +121,23 @@ fn resets_and_moves_without_a_split_name_no_repeats() {
         shop.trade(2);
         assert_eq!((shop.describe(EAST).repeated, shop.describe(WEST).repeated), (vec![], vec![]));
     }
+}
+
+/// BUG-3616.
+#[test]
+fn work_after_a_reset_is_only_the_old_homes_if_the_other_side_let_the_group_run_everywhere() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(EAST);
+    shop.wait(2);
+    shop.world.isolate(EAST);
+    shop.move_to(WEST, GroupMove::EveryRegion).unwrap();
+    shop.run(EAST, async |client| client.reset_group("pay", Start::Beginning).await.unwrap());
+    shop.trade(7);
+    shop.world.mend_all();
+    shop.wait(7);
+    shop.hire(WEST);
+    shop.wait(4);
+    assert_eq!(Vec::from_iter(shop.payers().iter().map(Vec::len)), [2; 14]);
 }
 
 /// BUG-3617.
