@@ -1,6 +1,12 @@
 # BUG-3201: a record that was sent again on purpose stopped its producer
 
-2027-01-09. Severity: medium. Status: fixed.
+2027-01-09. Severity: medium. Status: **partly fixed**.
+
+**Kind.** Outages and stalls.
+
+**What happens.** If any record times out in librdkafka's queue, its idempotent producer can be stopped by a record that equals one just acknowledged, timestamp included. A stream of equal records does that. Nothing acknowledged is lost.
+
+**How to avoid it.** Put an id in each record, or make a new producer after a fatal error.
 
 It was in no release.
 
@@ -11,5 +17,7 @@ It was in no release.
 **Fix.** A broker tells the lane how far it has answered the producer on the same connection. If that covers every batch, nothing was renumbered.
 
 **The cost.** A connection remembers up to 4,096 places. Such a twin still stops a client that has changed connections since the first one's answer. It stops librdkafka too if a timeout ended its epoch, or a refusal over ten minutes ago. A broker cannot tell those from a renumbered record ([BUG-3057](bug-3057-a-renumbered-batch-was-stored-twice.md)).
+
+**What is left.** An independent test let a record for a deleted topic expire, beside a stream of equal records, and librdkafka was stopped with no fault. 0.5.0 stores them all. A broker sees an answer, and then the same record under a new epoch with no refusal, just as after an answer that came too late. Trusting such an epoch was tried, and stored acknowledged records twice. So the stop stays.
 
 **Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`.
