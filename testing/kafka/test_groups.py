@@ -260,6 +260,22 @@ def test_a_subscription_holds_back_a_later_topic_of_its_name_only_once_it_is_mad
     assert left_by_a_trim(cluster, topic) == [1]
 
 
+@pytest.mark.parametrize("prefix", ["", "_merged."])
+def test_a_member_that_outlives_its_topic_holds_back_the_next_of_that_name(cluster, prefix):
+    """BUG-3151."""
+    east, far, topic, group = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic(), new_name()
+    member = Member(east, prefix + topic, group, **{"enable.auto.commit": False})
+    poll_until(lambda: member.partitions and describe(far, group).members, member)
+    member.consumer.pause(member.consumer.assignment())
+    cluster.run("topic", "delete", topic, "--yes")
+    cluster.run("topic", "create", topic, "--shards", 1)
+    send(east, topic, [0])
+    assert left_by_a_trim(cluster, topic) == [0]
+    member.close()
+    poll_until(lambda: not describe(far, group).members)
+    assert left_by_a_trim(cluster, topic) == [0]
+
+
 def test_a_trim_behind_a_snapshot_waits_for_a_group_whose_commit_is_out_of_range(cluster, topic):
     """BUG-3151."""
     send(cluster.bootstrap(), topic, range(3))

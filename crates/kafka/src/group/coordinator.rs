@@ -13,7 +13,6 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
 use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse};
 use parking_lot::Mutex;
-use sennit::kafka_groups::topics_under;
 use sennit::machine::Claim;
 use sennit::{Bookmark, Origin};
 use tokio::time::{sleep, timeout_at};
@@ -181,12 +180,8 @@ impl Coordinator {
     ) -> BTreeMap<PartitionName, Commit> {
         let (mut new, deadline) = (BTreeMap::new(), Instant::now() + LOOKUP_WAIT);
         for &topic in topics {
-            let mut offset = 0;
-            for part in topics_under(topic) {
-                if let Ok(Ok(found)) = timeout_at(deadline.into(), self.log.client().topic(part)).await {
-                    offset += u64::from(found.incarnation());
-                }
-            }
+            let found = timeout_at(deadline.into(), self.log.client().topic(topic)).await;
+            let offset = found.ok().and_then(Result::ok).map_or(0, |it| it.incarnation().into());
             new.insert((topic.into(), SUBSCRIBED), Commit { offset, ..Commit::default() });
         }
         self.log.read(name, |group| {
@@ -506,11 +501,23 @@ impl Coordinator {
             return Ok(());
         }
         let read = self.log.renew().await?;
-        let changes = self.activities_due(retired);
+        let mut changes = self.activities_due(retired);
+        join_all(changes.iter_mut().map(|(name, change)| self.renew_subscriptions(name, change))).await;
         join_all(changes.iter().map(|(name, change)| self.log.write(&read, name, change)))
             .await
             .into_iter()
             .collect()
+    }
+
+    /// Members need not join again when a topic is created anew, so their subscriptions are renewed as the group becomes idle.
+    async fn renew_subscriptions(&self, name: &str, change: &mut Stored) {
+        let subscribed = self.log.read(name, |group| {
+            Vec::from_iter(group.commits.keys().filter(|it| it.1 == SUBSCRIBED).map(|it| it.0.clone()))
+        });
+        let topics = subscribed.iter().flatten().map(String::as_str).collect();
+        for (key, renewed) in self.new_subscriptions(name, &topics).await {
+            change.commits.insert(key, (change.activity.version, renewed));
+        }
     }
 
     /// What must be logged of the groups whose home is here, or is retired.

@@ -105,14 +105,14 @@ fn rewind_to_group(place: &mut Bookmark, group: &Stored, present: &BTreeMap<Stri
         let (mut topics, mut committed) = (Vec::<TopicId>::new(), Vec::new());
         for (name, index, commit) in commits {
             let Some(bookmark) = commit.decode_bookmark() else {
-                let named =
-                    Vec::from_iter(topics_under(name).into_iter().filter_map(|name| present.get(name)));
-                let incarnation = named.iter().map(|topic| u64::from(topic.incarnation())).sum();
                 // Members that are still running go on to a new topic of the same name.
-                let has_lapsed =
-                    *index == SUBSCRIBED && commit.offset < incarnation && !group.activity.is_busy();
+                let is_for_earlier =
+                    present.get(*name).is_some_and(|it| commit.offset < it.incarnation().into());
+                let has_lapsed = *index == SUBSCRIBED && is_for_earlier && !group.activity.is_busy();
                 if !has_lapsed {
-                    topics.extend(named.iter().map(|topic| topic.id()));
+                    topics.extend(
+                        topics_under(name).into_iter().filter_map(|name| Some(present.get(name)?.id())),
+                    );
                 }
                 continue;
             };

@@ -46,7 +46,7 @@ pub type PartitionName = (String, u32);
 
 /// No partition has this index. A commit there says that a member has subscribed to the topic, and so holds back
 /// trims until the group has real commits. It is merged, limited and deleted like those.
-/// It has no bookmark, and its offset is the topic's incarnation, or for a merged topic the sum of those.
+/// It has no bookmark, and its offset is the topic's incarnation. A merged topic has none.
 pub const SUBSCRIBED: u32 = u32::MAX;
 
 #[derive(Clone, Debug, PartialEq, Wire)]
