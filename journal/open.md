@@ -5,35 +5,38 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.5.0
 
-[Journal 530](530-the-first-fixes-after-0.5.0.md) says what was tested. Take these first, in this order:
+Journal [530](530-the-first-fixes-after-0.5.0.md) and [531](531-the-second-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3324, 3057, 3094, 3098, 3053, 3151, 3074, 3003, 3080, 3302, 3304, 3043, 3152, 3159 and 3042.
-2. **Outages:** the gateways' half of BUG-3121, then 2780, 3306, 3307, 3346 and 3349. **What is left of BUG-3094, 3029 and 3200 are regressions.**
-3. **Limits in the manual that are bugs, with no number or test.** `UnknownContext` is called definite, though a duplicate may follow. A read from `oldest` can have holes after its first entry. A new region takes over one survivor's trim (BUG-2651). Promise 8 has three exceptions, a lane with a damaged last record waits to be overruled, and a restore refuses some bookmarks from inside its point (BUG-334).
-4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). Only `test_expiry.py` has been mended. Seed 91001258 failed by its own check, which waits a fixed 2 s after a stall that it never ends.
+1. **Losses and wrong answers with a fix left to try:** @@LOSSES@@
+2. **Outages:** BUG-3588, 3587, 3306, 3346, 3158, 3633, 3006, 3619, 340, 361 and 1845. BUG-384 and 386 are untouched.
+3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
+4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.
 
-Not built: random seeds that resume, rewind and restart clients amid raises and trims, that compare restores and new regions with a model, or that time lasting cuts. Nor is there a table of Kafka's codes against each client, a short run of every client in CI, or a sweep of the largest requests.
+Not built: random seeds that compare restores and new regions with a model, or that start groups in several regions, and a sweep of the largest requests.
 
 Not checked:
 
-- **Four of 947 scripts fail under `SENNIT_SIM_SALT=907`, and are not traced.** Take `a_drained_node_is_needed_until_it_has_read_its_records_in_the_bucket` first, since it guards against a loss (BUG-3348). The others are `replays_take_what_appends_leave_of_a_link`, `local_entries_come_between_the_parts_of_a_backlog` and `such_a_region_still_replaces_a_node_that_has_failed`.
-- No independent test has run the last fixes of BUG-3021, 3022, 3028, 3053, 3075, 3079, 3091, 3151, 3410 and 3411. Those of 3024 to 3027, 3030, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
-- Few controls were run for the fixes of groups and restores. Their tests failed with twenty planted bugs at once, and not one by one. `a_restore_keeps_the_order_of_a_region_that_only_reads` passed then, so it may not show BUG-3093. The tests of BUG-2605, 3004, 3026, 3031, 3044, 3098, 3114, 3134, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
-- An independent reading found `default_partitioner_duplicates_records.py` looser than it need be: it replaces a producer after any error, and does not check that acknowledged records are stored. The changes to BUG-3077's script and to kcat's test were judged sound. BUG-3322's script runs as its control, which is the new recipe.
-- The promise of reads in an outage now needs a second holder after a restart (BUG-3304). Several folders of `testing/reproductions` have near copies of one rig.
+- @@UNCHECKED@@
+- No independent test has run the last fixes of BUG-3028, 3075, 3079, 3091, 3410 and 3411. Those of 3024, 3025, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
+- The tests of the first fixes of groups and restores failed with twenty planted bugs at once, and not one by one. Those of BUG-2605, 3004, 3031, 3044, 3114, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
+- The promise of reads in an outage now needs a second holder after a restart or a pause (BUG-3304). Several folders of `testing/reproductions` have near copies of one rig.
 - After `found --yes`, a region waits for a silent one that is listed before it, where 0.5.0 served topics.
 
 These gaps in the fixes have no test:
 
-- A renumbered batch of over 2 MiB can still be stored twice from its middle, and so can one whose client answers the refusal with another epoch (BUG-3057). A true twin stops librdkafka if it has changed connections (BUG-3201).
-- A second cause of BUG-2781, in forced moves, is not ruled out. A native append that names a shard may carry any key. Producers learn of a raise only at their next refresh.
+- A caller that gives up within 3 s, and whose hang-up is lost, can still have its append land late (BUG-3053). Five abandoned HTTP entries once did.
+- A native append that names a shard may carry any key. Producers learn of a raise only at their next refresh.
+- A record before one that retention erased may have no Kafka offset (BUG-3074). A subscription holds back trims only if its token names the whole topic (BUG-3151).
+- BUG-3324's fix knows Streams only by the names that it gives its consumers and topics. A new region that is cut off before it has caught up may take a Streams group, and overrule its state.
+- The search for a time has not been timed on a bucket, nor tested on damaged records (BUG-3159).
+- A new region takes a third region's trim that drops admissions and no entry (T10). It does not fetch what a living origin's retention dropped from a third region that keeps it.
 - A restore does not put back a trim's hold that ended after its point. In a long heal it can keep a deletion without the entries before it. A kill just before an upgrade may hide the warning about old backups.
 - A prefix of a bucket that alone answers 503 or 403 may be called lost.
-- Lag counts a rival start's finished entries until the group reaches them. `group move` timed out four times on a busy cluster, and seems not to renew its lease. `finish_recent_trim` still uses wall clocks.
-- Old disks confirm each other's trims if no intact holder runs (BUG-3304). After an overrule, a guard may pass over an atomic entry that survives on another shard.
-- A cut of only the data connection begins no detour. `a_detour_outlives_any_relay_and_ends_at_the_heal` passes with relaying off.
-- After a stall of 13 s, librdkafka's members took 12 s to rejoin, where 0.5.0 took 5. Streams' repartition topics are purged only in the group's home.
-- On 0.5.0, one idempotent Java producer with `delivery.timeout.ms=4000` had a record out of order, and an audit ended with two Kafka groups 60,000 records short. That is probably BUG-2780, but a skip was not ruled out.
+- Repeating a dropped HTTP commit after its results' topic is raised may get 400. Rival creations of a group with different topics may repeat work unreported.
+- After an overrule, a guard may pass over an atomic entry that survives on another shard. A restarted node may hide that a remote stream is wholly trimmed.
+- `send_to_remote_head` has no relay. Simulated clients open no tunnels.
+- After a stall of 13 s, librdkafka's members took 12 s to rejoin, where 0.5.0 took 5.
+- On 0.5.0, one idempotent Java producer with `delivery.timeout.ms=4000` had a record out of order, and an audit ended with two Kafka groups 60,000 records short. That was probably BUG-2780, but a skip was not ruled out.
 
 ## What 0.5.0 leaves undone
 
@@ -46,7 +49,7 @@ These gaps in the fixes have no test:
 | Links and placement | `kill-at-peak`. A drain on busy links is at the edge of its 50 ms, and rebuilding a dead node can probably still delay remote entries. Frames have no priorities, by decision. |
 | Shipping | The catch-up targets, BUG-1121 and 1122, and the regression BUG-2042. The ring of copies runs only one way. |
 | Readers | BUG-384, and the targets for 5,000 polls and for narrow tails. Pages are still found on the engine, which is an eighth of a poll's cost ([510](510-what-a-poll-costs.md)). New tails read every stream before they join. |
-| Kafka | BUG-2780. CPU with large batches, one partition, one waiting producer and replays. A commit of 500 partitions costs 50 times Kafka's CPU ([486](486-finding-an-offset-in-a-few-counts.md)). p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
+| Kafka | CPU with large batches, one partition, one waiting producer and replays. A commit of 500 partitions costs 50 times Kafka's CPU ([486](486-finding-an-offset-in-a-few-counts.md)). p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
 | Groups and topics | Large HTTP reads, updates from Python's threads, and forming a group of 256 processes ([411](411-the-speed-of-http-and-groups.md)) |
 | Operations | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
 | Separate machines | [They hold 2 million a second, and not 3](470-the-full-load-on-separate-machines.md). The hot spot, the catch-up and scaling to 24 servers are missed. No node has returned from a power loss there. |
@@ -127,28 +130,26 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
-- If a retired origin's survivors have each trimmed other shards of one record, a new region takes over one of those trims. Its readers are told (BUG-2651).
 - **Two new seeds failed, and have no script.** In 87000473, at a9c94f46, a nearly full disk waited for its bucket, so a heal was late.
   In 87103163, at f759d8a1, a region regained records from another's half-trimmed bundle, after a third had accepted their loss. That one asks again only after five minutes, and the check of O14 does not wait. Given that time, the seed passes.
 - A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
 - In `full-load`, disks grew to 27 GB where 13 were expected. Other regions had probably yet to admit that log (BUG-2740).
 - `cargo install --git` does not read `.cargo/config.toml`, so it needs the allocator's flag in its command (BUG-2741).
-- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` still fails under salt 2, in the overload itself, for a reason that was not traced (BUG-3411).
+- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region.
 - Balancing by bytes underweighs a head's CPU, so a node that returns at the peak may not relieve the busiest. On separate machines, sources turned to a third region and back every 10 s.
 - After seconds of congestion, single atomic appends have waited 5 to 18 s, far longer than plain ones ([352](352-three-servers-a-site.md)).
 - Compacting entries that compress takes up to twice the CPU of appending them, from 20 s on. Short scenes and random payloads leave that out.
-- A raise cannot be undone, and does not warn that tags other than keys are in use. It then refuses sound ones too, such as `account-17` with the key `17`. Raises that a region has not heard of can take a group past 2,048 shards, and nobody can then join it.
-- A broker that wakes from a pause takes its groups back for 100 ms. The console does not list Kafka's groups.
+- A raise cannot be undone, and does not warn that tags other than keys are in use. It then refuses sound ones too, such as `account-17` with the key `17`.
+- The console does not list Kafka's groups.
 - A busy node that is only throttled is not ejected. While a member's link is full, a cut between two members is found 2 s later. `many-nodes` has six changes of head in its first seconds, probably from balancing.
 - An object from before BUG-2320's fix keeps an idle stream's last entries until the next append. A restore does not use a partial copy ([421](421-partial-copies.md)). A bucket that lags by over 3 s still lets a catch-up fill a disk.
-- A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair. A batch's key and a single append's key are not repeats of each other.
+- A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair.
 - In S3, the loss of one stream's newest or oldest object alone takes 200 s to notice. Those were 5 s and a minute, which [cost too much](505-what-a-bucket-can-notice-for-its-price.md). Scripts show that nothing is evicted on their word meanwhile.
 - By arithmetic, the scrub takes a region past $10 a month idle at about 400,000 objects, and past $100 under a light load at 4 million. Each move of a lane costs a few dozen requests. The cost with retention is unmeasured.
 - What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
 - A region that fills takes its last entries on two replicas, and may have no room for their third copy (BUG-686). The process test of a full disk now adds two nodes before it demands every copy.
 - A new group waits 10 s if another region can be reached but its disks are full.
-- A client whose cluster file swaps two other regions shows their names swapped.
 - Once a Kafka group exists, a bucket keeps its objects for at least 31 days.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
@@ -158,7 +159,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
-- `dev` is healthy a moment before its regions have the settings that its flags ask for.
 
 ## Missed targets
 
@@ -188,7 +188,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
-- A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
 - In the run that found BUG-206, the head's scrub missed the hidden records for a minute. Cached directories were the likely cause, and it now uses none, but that was not traced. Eight later runs were clean.
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are noticed within 5 s, and written again.
@@ -205,7 +204,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - In [the audit before it](466-the-audit-of-kafka-and-power-cuts.md), on a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside` failed once, at a load average near 150. It then failed in 2 of 40 runs on a saturated disk, and in none of 120 on two cores. So a node was probably set aside for its slow syncs.
-- Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
+- The limits of `reader_costs` are looser than their first versions. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
 - No test fails for BUG-303, 305 and 307, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
 - The fixes of BUG-2506 and 2507 have had no review, and those from BUG-2651 on [only a reading](515-a-review-of-the-speed-work.md). The balancer's new rules have not run on separate machines. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, one script became an expected failure (BUG-2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
@@ -218,7 +217,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - Object Lock and a bucket's redirect to its region have run only against mocks.
 - The audit of 0.4.0 checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness were reviewed only by reading.
 - With no processor time to spare, one of its runs was unhealthy before any fault, and one a minute after an S3 bucket was emptied. Heals took up to 12 s. Neither run failed so again, and none of this was traced.
-- If one region's clocks are minutes apart, `status` reports that as lag, and is unhealthy while anything is written.
 - In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
 - The fix of BUG-1570 has had no review, and that of 1460 only a reading. No run of an attack has reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1004, 1005, 1048, 1083 and 1181. Real reads ran beside new holes, but may not have met one (BUG-1184).
 - Compacting by holes (BUG-366) has run on tmpfs and ext4, with kills, power cuts and rollbacks to 0.3.0, but only by hand. No test does that, and XFS and Btrfs have not been tried.
@@ -235,7 +233,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test (in 0.3.0, so not by BUG-600), the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
-- A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
 - The simulator now puts a harmed object back only if its last copy goes within about a second. No seed is known to fail by that rule alone: a planted late eviction failed 13 of 237 seeds, with it and without.
   Its check of a dropped tail was seen to catch a planted drop that the old one missed, but that script is not a test.

@@ -5,6 +5,7 @@ added by the recipe, and the two are retired. South must be able to restore the 
 With `control`, far's snapshot has both deposits.
 """
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rig import CONTROL, Cluster, main, say
 
@@ -44,8 +45,12 @@ def case(folder):
             break
     else:
         raise AssertionError("no deposits were concurrent")
-    for region, (session, _) in replicas.items():
-        session.save_snapshot("balance", readers[region].bookmark, " ".join(states[region]) + " ")
+
+    def save(region):
+        replicas[region][0].save_snapshot("balance", readers[region].bookmark, " ".join(states[region]) + " ")
+
+    # Both begin before either has heard of the other's.
+    list(ThreadPoolExecutor(2).map(save, replicas))
     for region in replicas:
         run(region, "snapshot", "trim", "balance", "--topic", "ledger")
     time.sleep(12)

@@ -1,0 +1,1 @@
+../renumbering/kafka_wire.py

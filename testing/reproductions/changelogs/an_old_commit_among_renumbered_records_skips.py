@@ -1,0 +1,47 @@
+"""Under $LAST_RELEASE, far's group commits 50 of far's 100 records. Far is then trimmed by east's bookmark, which keeps those 100.
+
+After the upgrade the group must get the other 50, and 10 later ones. With `control` there is no trim.
+"""
+
+import os
+import subprocess
+import time
+
+import kafka_rig
+from kafka_rig import CONTROL, Cluster, eventually, main
+
+
+def upgrade(cluster):
+    cluster.close()
+    kafka_rig.BINARY, log = os.environ["SENNIT"], f"{cluster.top}/new.log"
+    cluster.process = subprocess.Popen([kafka_rig.BINARY, *cluster.process.args[1:]], stdout=open(log, "w"), stderr=subprocess.STDOUT)
+    eventually(lambda: "Ready" in open(log).read(), 90)
+
+
+def test():
+    kafka_rig.BINARY = os.environ["LAST_RELEASE"]
+    cluster = Cluster()
+    east, far = cluster.kafka(), cluster.kafka("far")
+    east.create("orders")
+    eventually(lambda: far.has("orders"))
+    time.sleep(2)
+    cluster.fault("split", "east", "far")
+    east.send("orders", [f"e{it}" for it in range(100)])
+    far.send("orders", [f"f{it}" for it in range(100)])
+    cluster.run("read", "--topic", "orders", "--region", "east", "--bookmark", "place")
+    cluster.fault("heal")
+    eventually(lambda: far.range("orders")[1] == 200)
+    assert len(far.work("billing", "orders", 50, auto_offset_reset="earliest")) == 50
+    if not CONTROL:
+        cluster.run("trim", "--topic", "orders", "--region", "far", "--before", "place")
+    upgrade(cluster)
+    far = cluster.kafka("far")
+    far.send("orders", [f"f{it}" for it in range(100, 110)])
+    print("offsets:", far.range("orders"), "committed:", eventually(lambda: far.committed("billing")))
+    got = [it for it in far.work("billing", "orders", 160, seconds=5) if it[0] == "f"]
+    print(f"the group got {len(got)} of the 60 records that were kept for it")
+    return not {f"f{it}" for it in range(50, 110)} <= set(got)
+
+
+if __name__ == "__main__":
+    main(test)

@@ -1,0 +1,1 @@
+../frameworks/kafka_rig.py

@@ -1,0 +1,1 @@
+../access/secure_cluster.py

@@ -1,0 +1,1 @@
+../renumbering/kafka_rig.py

@@ -1,0 +1,1 @@
+../keys/rig.py

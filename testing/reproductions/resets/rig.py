@@ -1,0 +1,1 @@
+../rival_groups/rig.py
