@@ -327,3 +327,5 @@ Older entries use earlier words:
 | 475 | [What the last review of 0.5.0 found](475-the-last-review-of-0.5.0.md) | A measurement |
 | 525 | [The last figures of version 0.5](525-the-last-figures-of-0.5.md) | A measurement |
 | 530 | [The first fixes after 0.5.0](530-the-first-fixes-after-0.5.0.md) | A measurement |
+| 531 | [The second fixes after 0.5.0](531-the-second-fixes-after-0.5.0.md) | A measurement |
+| 532 | [The promises on c9b71d10](532-the-promises-on-c9b71d10.md) | A measurement |
