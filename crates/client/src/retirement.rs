@@ -239,7 +239,7 @@ impl<'a> Survey<'a> {
     fn may_take_appends(&self) -> bool {
         match self.of(self.region) {
             // It may be out of this machine's reach, and not out of theirs.
-            [] => self.survivors_views().any(|it| it.reachable && !it.is_recreated),
+            [] => self.survivors_views().any(|it| !it.has_no_path && !it.is_recreated),
             reports => {
                 !self.is_retiring(self.region)
                     && reports.iter().any(|it| it.controller.founded && it.routes.outage.is_none())

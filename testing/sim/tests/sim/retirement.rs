@@ -131,6 +131,17 @@ fn no_region_is_retired_on_nobodys_word() {
     assert!(matches!(retirement.decide(SECOND, &silence), Err(RetireError::Silent { .. })));
 }
 
+/// BUG-3635. The operator reaches only east, which hears from far only through central.
+#[test]
+fn nor_is_one_that_a_survivor_still_hears_from_through_another() {
+    let mut world = World::healthy(Shape::plain(3));
+    cut(&mut world, EAST, FAR);
+    world.run_for(5 * SECOND);
+    let mut retirement = Retirement::new(world.cluster(), FAR, Loss::Accept, SECOND);
+    let step = retirement.decide(SECOND, &[reports(&world, EAST), Vec::new(), Vec::new()]);
+    assert!(matches!(step, Err(RetireError::Running { .. })), "{step:?}");
+}
+
 #[test]
 fn a_region_that_is_cut_off_or_silent_is_retired_only_if_the_loss_is_accepted() {
     let mut world = World::healthy(Shape::plain(3));
