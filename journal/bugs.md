@@ -296,15 +296,15 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2750](bug-2750-a-full-disk-was-compacted-only-to-the-brim.md) | medium | fixed | A full disk was compacted only until it left its reserve |
 | [2760](bug-2760-a-late-poll-grew-dearer.md) | medium | fixed | A poll that was four seconds behind grew dearer, and stayed behind |
 | [2761](bug-2761-many-new-tails-kept-dropping-out.md) | medium | fixed | Thousands of new cursors kept dropping out of their subscription |
-| [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | **open** | Readers of evicted entries starved each other on a slow bucket |
+| [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | fixed | Readers of evicted entries starved each other on a slow bucket |
 | [2781](bug-2781-a-per-key-group-got-effects-before-causes.md) | high | fixed | A per-key group got effects before their causes |
 | [3001](bug-3001-a-resumed-reader-skipped-entries-before-a-raise.md) | critical | fixed | A resumed reader skipped the entries before a raise |
 | [3002](bug-3002-was-committed-affirmed-lost-appends-after-a-raise.md) | critical | fixed | `was_committed` affirmed lost appends after a raise |
-| [3003](bug-3003-a-keys-bookmark-repeats-entries.md) | critical | **open** | A key's bookmark repeats entries |
+| [3003](bug-3003-a-keys-bookmark-repeats-entries.md) | critical | fixed | A key's bookmark repeats entries |
 | [3004](bug-3004-a-python-snapshot-changed-a-states-types.md) | critical | fixed | A Python snapshot changed a state's types |
 | [3005](bug-3005-a-raise-stopped-a-writer-that-skips-numbers.md) | high | fixed | A raise stopped a named writer that passes over numbers |
 | [3006](bug-3006-a-raise-broke-appends-to-many-keys.md) | medium | **open** | A raise broke atomic appends to many keys |
-| [3007](bug-3007-a-shared-replica-times-out-one-call-at-a-time.md) | medium | **open** | A shared state machine times out one call at a time |
+| [3007](bug-3007-a-shared-replica-times-out-one-call-at-a-time.md) | medium | fixed | A shared state machine times out one call at a time |
 | [3021](bug-3021-a-group-from-the-end-skipped-entries-after-a-split.md) | critical | fixed | A group that two regions created from the end skipped entries |
 | [3022](bug-3022-a-group-in-every-region-skipped-anothers-work.md) | critical | fixed | A group that runs in every region skipped what another region had committed |
 | [3023](bug-3023-a-trim-passed-a-group-in-every-region.md) | critical | fixed | A trim behind a snapshot passed a slow region of a group that runs in every region |
@@ -313,18 +313,18 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3026](bug-3026-an-http-member-left-while-its-commit-waited.md) | medium | fixed | An HTTP member was dropped as idle while its commit waited |
 | [3027](bug-3027-a-group-skipped-atomic-entries-that-were-kept.md) | critical | fixed | A group from the oldest entries skipped atomic ones that a topic still had |
 | [3028](bug-3028-a-live-group-was-deleted.md) | critical | fixed | `group delete` deleted a live group |
-| [3029](bug-3029-a-groups-places-expired-before-its-entries.md) | critical | **open** | A group's places expired on a topic that was made `forever`, and a trim then passed it |
+| [3029](bug-3029-a-groups-places-expired-before-its-entries.md) | critical | fixed | A group's places expired on a topic that was made `forever`, and a trim then passed it |
 | [3030](bug-3030-a-standbys-region-lost-the-places.md) | critical | fixed | A standby's region lost the group's places while the home was away |
 | [3031](bug-3031-an-expired-deletion-looked-like-an-idle-group.md) | medium | fixed | A deleted group could not be created again once its deletion had expired |
 | [3041](bug-3041-append-stored-part-of-a-line.md) | critical | fixed | `append` stored part of a line, and dropped the rest of its input |
-| [3042](bug-3042-a-context-did-not-wait-for-its-topic.md) | critical | **open** | A request with a context did not wait for its topic |
-| [3043](bug-3043-a-node-that-was-cut-off-trusts-old-topics.md) | critical | **open** | A node that was cut off gives final answers about a topic's earlier form |
+| [3042](bug-3042-a-context-did-not-wait-for-its-topic.md) | critical | fixed | A request with a context did not wait for its topic |
+| [3043](bug-3043-a-node-that-was-cut-off-trusts-old-topics.md) | critical | fixed | A node that was cut off gives final answers about a topic's earlier form |
 | [3044](bug-3044-json-dropped-and-reordered-headers.md) | critical | fixed | JSON dropped and reordered headers |
 | [3045](bug-3045-an-empty-batch-ignored-its-key.md) | critical | fixed | An empty batch ignored its key |
-| [3046](bug-3046-a-follower-with-links-exits-in-an-outage.md) | low | **open** | `read --follow --links` exits in an outage |
+| [3046](bug-3046-a-follower-with-links-exits-in-an-outage.md) | low | fixed | `read --follow --links` exits in an outage |
 | [3051](bug-3051-new-records-were-taken-for-repeats.md) | high | fixed | New records were taken for repeats, and never stored |
 | [3052](bug-3052-a-raise-lost-records-of-kafkajs.md) | high | fixed | A raise made kafkajs lose and double acknowledged records |
-| [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | **open** | A woken broker carried out abandoned requests |
+| [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | fixed | A woken broker carried out abandoned requests |
 | [3054](bug-3054-racing-configs-emptied-a-compacted-topic.md) | critical | fixed | Racing changes of configs emptied a compacted topic |
 | [3056](bug-3056-a-failover-lost-records-of-kafkajs.md) | high | fixed | A failover lost records of kafkajs's successful sends |
 | [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | **open** | A batch that librdkafka had renumbered was stored twice |
@@ -337,7 +337,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3071](bug-3071-a-moved-group-skipped-records-once-consumed-ones-were-dropped.md) | critical | fixed | A Kafka group that moved skipped records, once those that it had consumed were dropped |
 | [3072](bug-3072-one-wrong-clock-erased-kafka-commits.md) | critical | fixed | One wrong clock erased Kafka groups' commits |
 | [3073](bug-3073-a-new-coordinator-knew-no-members.md) | critical | fixed | A Kafka group's new coordinator knew none of its members |
-| [3074](bug-3074-a-trim-hid-records-that-it-kept-from-kafka.md) | critical | **open** | A trim hid records that it kept from Kafka's consumers |
+| [3074](bug-3074-a-trim-hid-records-that-it-kept-from-kafka.md) | critical | fixed | A trim hid records that it kept from Kafka's consumers |
 | [3075](bug-3075-any-token-could-create-the-groups-topic.md) | critical | fixed | Any appending token could create `_kafka.groups` first |
 | [3076](bug-3076-static-members-kept-outdated-assignments.md) | critical | fixed | Static members that had restarted kept outdated assignments |
 | [3077](bug-3077-the-migration-guide-skipped-records.md) | critical | fixed | The migration guide skipped the next records of an empty partition |
@@ -351,7 +351,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3091](bug-3091-a-restore-applied-changes-from-after-its-point.md) | critical | fixed | A restore applied an expiry or a deletion from after its point |
 | [3092](bug-3092-a-restore-from-a-standby-emptied-a-topic.md) | critical | fixed | A restore from a standby's bucket had a topic without its entries |
 | [3093](bug-3093-a-restore-reordered-a-reading-region.md) | critical | fixed | A restore reordered a region that only read |
-| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | **open** | `retain_bytes` counted an atomic or keyed entry several times |
+| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | fixed | `retain_bytes` counted an atomic or keyed entry several times |
 | [3095](bug-3095-a-restore-undid-trims-from-inside-its-point.md) | critical | fixed | A restore undid trims from inside its point |
 | [3096](bug-3096-a-restored-regions-topics-were-not-saved.md) | critical | fixed | The recipe for a restored region saved no topic's entries |
 | [3097](bug-3097-a-backup-lacked-a-retirement.md) | medium | fixed | `status` said that a bucket had everything while it lacked a retirement |
@@ -363,37 +363,41 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3113](bug-3113-a-lagging-region-repeated-a-retired-regions-group.md) | critical | fixed | A region that lagged repeated a retired region's group |
 | [3114](bug-3114-a-region-with-a-backlog-created-a-group-anew.md) | critical | fixed | A region with a backlog created an existing group anew |
 | [3115](bug-3115-a-new-region-made-a-stored-topic-lax.md) | high | fixed | A new region made a stored topic lax |
-| [3121](bug-3121-one-cut-link-stopped-a-region.md) | high | **open** | One cut link between two heads stopped readers and remote entries |
+| [3121](bug-3121-one-cut-link-stopped-a-region.md) | high | fixed | One cut link between two heads stopped readers and remote entries |
 | [3122](bug-3122-one-cut-link-prevented-a-new-controller.md) | high | fixed | One cut link kept a region down after a power cut |
 | [3131](bug-3131-one-kafka-request-exhausted-a-node.md) | high | fixed | One Kafka request exhausted a node's memory |
 | [3132](bug-3132-a-change-of-configs-hung-a-broker.md) | high | fixed | One change of configs hung a broker |
 | [3133](bug-3133-unread-kafka-answers-exhausted-a-node.md) | high | fixed | Unread Kafka answers exhausted a node's memory |
-| [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | **open** | Unread HTTP errors exhausted a node's memory |
+| [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | fixed | Unread HTTP errors exhausted a node's memory |
 | [3135](bug-3135-a-revoked-token-changed-kafka-groups.md) | high | fixed | A revoked token still changed Kafka's groups |
 | [3136](bug-3136-a-refused-join-blocked-trims.md) | medium | fixed | A join that was refused blocked another token's trims |
+| [3138](bug-3138-open-data-folders-and-uneven-grants.md) | medium | fixed | Data folders were open to every user, and a group's grant changed a commit |
 | [3141](bug-3141-lowering-replicas-shrank-no-lane.md) | medium | fixed | Lowering `replicas` shrank no lane |
 | [3142](bug-3142-status-was-healthy-without-a-region.md) | medium | fixed | `status` was healthy without asking a region |
 | [3143](bug-3143-status-hid-a-refused-file.md) | high | fixed | `status` was healthy while nodes refused new tokens or certificates |
-| [3144](bug-3144-a-forgotten-id-was-issued-again.md) | medium | **open** | A forgotten node's id was issued again, and two programs shared a version |
-| [3151](bug-3151-a-trim-behind-a-snapshot-ignored-kafkas-groups.md) | critical | **open** | A trim behind a snapshot ignored Kafka's groups |
-| [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | **open** | A batch and a single append can share an idempotency key |
+| [3144](bug-3144-a-forgotten-id-was-issued-again.md) | medium | fixed | A forgotten node's id was issued again, and two programs shared a version |
+| [3151](bug-3151-a-trim-behind-a-snapshot-ignored-kafkas-groups.md) | critical | fixed | A trim behind a snapshot ignored Kafka's groups |
+| [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | fixed | A batch and a single append could share an idempotency key |
 | [3153](bug-3153-a-retry-was-stored-again-after-a-restore.md) | medium | fixed | After a restore, a Kafka producer's retry was stored again |
-| [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | **open** | The offset for a time can pass a record that its producer dated ahead |
-| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | **open** | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
-| [3201](bug-3201-a-resent-record-stopped-its-producer.md) | medium | fixed | A record that was sent again on purpose stopped its producer |
+| [3154](bug-3154-a-refusal-for-a-forged-guard-was-not-final.md) | low | fixed | A late copy could be appended after `UnknownContext` |
+| [3155](bug-3155-a-read-from-oldest-had-holes.md) | critical | **open** | A read from `oldest` had holes after its first entry |
+| [3158](bug-3158-a-lane-waits-for-a-record-that-every-replica-has-damaged.md) | low | **open** | A lane waits for a record that every replica has damaged |
+| [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | fixed | The offset for a time passed a record that its producer dated ahead |
+| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | fixed | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
+| [3201](bug-3201-a-resent-record-stopped-its-producer.md) | medium | **open** | A record that was sent again on purpose stopped its producer |
 | [3281](bug-3281-accepting-a-loss-skipped-the-drain.md) | critical | fixed | `retire --accept-loss` skipped the drain if a survivor was silent |
 | [3300](bug-3300-a-new-key-was-too-old.md) | high | fixed | A new key was "too old" while a node was drained |
 | [3301](bug-3301-a-woken-node-appended-for-dead-http-callers.md) | critical | fixed | A woken node appended for HTTP callers that had gone |
-| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | **open** | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
+| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | fixed | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
 | [3303](bug-3303-a-reused-key-was-acknowledged-after-a-raise.md) | medium | fixed | In a raised topic, another entry under a used idempotency key was acknowledged |
 | [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | **open** | An old disk served trimmed entries and a deleted topic |
 | [3305](bug-3305-a-dead-clients-append-landed-at-a-heal.md) | critical | fixed | A dead client's append landed whenever its link healed |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | **open** | A stopped lane blocks other lanes' readers |
-| [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | **open** | One append to a stopped lane stalled its client's appends to other lanes |
+| [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | fixed | One append to a stopped lane stalled its client's appends to other lanes |
 | [3321](bug-3321-a-moved-connect-group-worked-in-both-regions.md) | critical | fixed | After a move, Connect's tasks ran in both regions for ever |
 | [3322](bug-3322-the-recipe-for-connect-shared-its-offsets.md) | critical | fixed | The recipe for Connect in each region lost source records |
 | [3323](bug-3323-a-backlog-stopped-franz-go-for-good.md) | medium | fixed | After a short outage, a franz-go producer never delivered again |
-| [3324](bug-3324-a-forced-move-rolls-back-streams-state.md) | critical | **open** | A forced move rolls back Streams' state |
+| [3324](bug-3324-a-forced-move-rolls-back-streams-state.md) | critical | fixed | A forced move rolled back Streams' state |
 | [3325](bug-3325-a-moved-franz-go-group-worked-in-both-regions.md) | critical | fixed | After a move, a franz-go group consumed in both regions for ever |
 | [3326](bug-3326-kafkas-tools-saw-no-missing-replica.md) | low | fixed | `kafka-topics` saw no missing replica while a node was dead |
 | [3327](bug-3327-older-sarama-stored-no-commit.md) | critical | fixed | Sarama 1.38 stored no commit, and said nothing |
@@ -409,10 +413,56 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3346](bug-3346-recent-entries-need-the-bucket.md) | medium | **open** | Some reads of recent entries need the bucket |
 | [3347](bug-3347-a-backups-lag-restarted-from-zero.md) | medium | fixed | A backup's lag started from zero when heads changed |
 | [3348](bug-3348-a-drain-gave-up-the-last-copy.md) | critical | fixed | A drain gave up the only copy of acknowledged entries |
-| [3349](bug-3349-one-lost-answer-stalls-the-backup.md) | medium | **open** | One lost answer stalls the backup for minutes |
+| [3349](bug-3349-one-lost-answer-stalls-the-backup.md) | medium | fixed | One lost answer stalls the backup for minutes |
 | [3351](bug-3351-a-restore-passed-a-lane-that-had-expired.md) | medium | fixed | A restore called a point consistent though one lane had expired beyond it |
 | [3410](bug-3410-a-growing-window-passed-for-a-slow-path.md) | low | fixed | A growing window passed for a slow path |
 | [3411](bug-3411-zeros-made-a-disk-seem-slow.md) | low | fixed | The zeros that a quiet log writes made its disk seem slow |
+| [3500](bug-3500-a-retry-got-no-stamp-after-a-deletion.md) | low | fixed | A stored atomic append's retry got "unknown" once one of its topics was deleted |
+| [3501](bug-3501-one-tokens-producer-weakened-anothers-checks.md) | medium | fixed | One token's producer id weakened the checks of every other token's |
+| [3520](bug-3520-counts-refused-a-bookmark-from-before-a-raise.md) | low | fixed | Counts refused a bookmark from before a raise |
+| [3521](bug-3521-a-move-back-lost-purged-repartition-records.md) | critical | fixed | A Streams group that was forced away and moved back lost repartitioned records |
+| [3540](bug-3540-a-deleted-topic-stood-for-its-successor.md) | critical | fixed | A deleted topic's handle stood for its successor |
+| [3541](bug-3541-a-standby-with-an-end-ignored-its-timeout.md) | medium | fixed | A standby with an end ignored its timeout |
+| [3542](bug-3542-nobody-could-join-a-group-past-its-shards.md) | high | fixed | Nobody could join a group that raises had taken past 2,048 shards |
+| [3543](bug-3543-a-slow-client-could-not-move-a-group.md) | medium | fixed | A slow client could not move or reset a group |
+| [3544](bug-3544-devs-topics-were-strict.md) | low | fixed | Topics that `dev` created on first use were strict |
+| [3545](bug-3545-a-woken-member-was-told-that-its-group-lost-entries.md) | critical | fixed | A woken member was told that its group had lost entries |
+| [3546](bug-3546-wrong-clocks-finished-an-old-trim.md) | medium | fixed | Wrong clocks let a replica finish an old trim |
+| [3547](bug-3547-a-join-from-oldest-moves-another-regions-places.md) | critical | **open** | A join from `oldest` moves another region's places |
+| [3560](bug-3560-the-simulator-demanded-a-merge-that-had-no-room.md) | test | fixed | The simulator demanded a merge that had no room |
+| [3580](bug-3580-a-cut-of-one-channel-began-no-detour.md) | medium | fixed | A cut of one channel began no detour |
+| [3581](bug-3581-a-replays-last-pages-were-sent-again.md) | low | fixed | A replay's last pages were sent again and again |
+| [3582](bug-3582-a-backlog-was-admitted-all-at-once.md) | low | fixed | A backlog was admitted all at once |
+| [3583](bug-3583-two-members-split-the-vote.md) | medium | fixed | Two members split the vote in a starved region |
+| [3584](bug-3584-the-last-slow-disk-was-set-aside.md) | low | fixed | Among overloaded disks, the last with long syncs was set aside |
+| [3585](bug-3585-replays-were-held-to-half-of-a-link.md) | low | fixed | Replays were held to half of a link after their first queue |
+| [3586](bug-3586-no-link-opened-over-a-very-long-path.md) | medium | fixed | No link opened over a path with a round trip of over a second |
+| [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | **open** | A link that drops only large packets begins no detour |
+| [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | **open** | Some one-way cuts took too long to get round |
+| [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | **open** | A wrong clock was shown as lag, or hid it |
+| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | fixed | A client's cluster file could swap two other regions |
+| [3602](bug-3602-a-killed-restore-lost-its-report.md) | low | fixed | A restore that was killed at its end lost its report |
+| [3603](bug-3603-dev-was-healthy-before-its-settings.md) | low | fixed | `dev` was healthy before it had its settings |
+| [3604](bug-3604-a-seeds-check-began-during-a-stall.md) | test | fixed | A seed's check began during a stall, and a seed that spun was not named |
+| [3610](bug-3610-a-member-from-before-a-region-was-added-committed-unfenced.md) | critical | fixed | A member from before the second region was added committed after it was replaced |
+| [3611](bug-3611-a-rival-with-uneven-places-hid-atomic-entries.md) | critical | **open** | A rival start with uneven places hid atomic entries |
+| [3612](bug-3612-a-group-created-during-an-upgrade-skipped.md) | critical | **open** | A group that both sides created during an upgrade skipped entries |
+| [3613](bug-3613-an-upgraded-groups-places-still-expired.md) | critical | fixed | After the upgrade, a group's places still expired before its entries |
+| [3614](bug-3614-a-paused-http-caller-held-its-shards.md) | medium | fixed | A paused HTTP worker kept its shards for 19 s |
+| [3615](bug-3615-a-group-in-every-region-could-not-reach-a-new-one.md) | high | **open** | A group that ran in every region could not run in one that was added |
+| [3616](bug-3616-a-reset-in-a-split-hid-repeated-work.md) | critical | fixed | A reset in a split hid repeated work, and could undo a forced move |
+| [3617](bug-3617-a-group-in-every-region-forgot-its-members.md) | critical | fixed | A group in every region forgot its live members |
+| [3618](bug-3618-a-salvaged-log-gave-one-regions-work-to-another.md) | critical | fixed | Salvaging a group's log gave one region's work to another |
+| [3619](bug-3619-a-large-group-takes-over-late.md) | low | **open** | A large group takes over late if its leader dies too |
+| [3620](bug-3620-a-new-region-took-the-union-of-all-trims.md) | critical | fixed | A new region took the union of all regions' trims |
+| [3621](bug-3621-an-upgrade-stopped-a-writers-restart-loop.md) | medium | fixed | After the upgrade, a named writer's restart loop stopped for good on a raised topic |
+| [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | **open** | The upgrade from 0.5.0 forgot Kafka groups' members |
+| [3630](bug-3630-a-relay-between-regions-took-no-detour.md) | medium | fixed | A relay between regions took no detour |
+| [3631](bug-3631-a-gateway-stayed-with-a-region-that-had-nothing.md) | medium | fixed | A gateway stayed with a region that had nothing new |
+| [3632](bug-3632-a-fast-clock-took-a-producer-through-a-restore.md) | medium | fixed | A producer whose broker's clock was fast outlived a restore, and its retry was stored again |
+| [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | **open** | A split made a region wait again for one that was retired |
+| [3634](bug-3634-a-path-through-two-nodes-was-taken-for-a-split.md) | critical | fixed | A path through two nodes of a third region was taken for a split |
+| [3635](bug-3635-a-region-was-retired-on-nobodys-word.md) | critical | fixed | `retire --accept-loss` skipped the drain if no node had answered |
 
 <!-- end -->
 

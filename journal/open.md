@@ -97,34 +97,26 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
-| [2780](bug-2780-readers-of-evicted-entries-starved-each-other.md) | medium | Readers of evicted entries starved each other on a slow bucket |
-| [3003](bug-3003-a-keys-bookmark-repeats-entries.md) | critical | A key's bookmark repeats entries |
 | [3006](bug-3006-a-raise-broke-appends-to-many-keys.md) | medium | A raise broke atomic appends to many keys |
-| [3007](bug-3007-a-shared-replica-times-out-one-call-at-a-time.md) | medium | A shared state machine times out one call at a time |
-| [3029](bug-3029-a-groups-places-expired-before-its-entries.md) | critical | A group's places expired on a topic that was made `forever`, and a trim then passed it |
-| [3042](bug-3042-a-context-did-not-wait-for-its-topic.md) | critical | A request with a context did not wait for its topic |
-| [3043](bug-3043-a-node-that-was-cut-off-trusts-old-topics.md) | critical | A node that was cut off gives final answers about a topic's earlier form |
-| [3046](bug-3046-a-follower-with-links-exits-in-an-outage.md) | low | `read --follow --links` exits in an outage |
-| [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | A woken broker carried out abandoned requests |
 | [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | A batch that librdkafka had renumbered was stored twice |
-| [3074](bug-3074-a-trim-hid-records-that-it-kept-from-kafka.md) | critical | A trim hid records that it kept from Kafka's consumers |
 | [3080](bug-3080-a-moved-kafka-group-repeats-committed-records.md) | critical | A moved Kafka group repeats committed records |
-| [3094](bug-3094-retain-bytes-counted-entries-several-times.md) | critical | `retain_bytes` counted an atomic or keyed entry several times |
 | [3098](bug-3098-a-damaged-entry-condemned-its-whole-bundle.md) | critical | One damaged entry condemned its whole bundle |
-| [3121](bug-3121-one-cut-link-stopped-a-region.md) | high | One cut link between two heads stopped readers and remote entries |
-| [3134](bug-3134-unread-http-errors-exhausted-a-node.md) | high | Unread HTTP errors exhausted a node's memory |
-| [3144](bug-3144-a-forgotten-id-was-issued-again.md) | medium | A forgotten node's id was issued again, and two programs shared a version |
-| [3151](bug-3151-a-trim-behind-a-snapshot-ignored-kafkas-groups.md) | critical | A trim behind a snapshot ignored Kafka's groups |
-| [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | A batch and a single append can share an idempotency key |
-| [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | The offset for a time can pass a record that its producer dated ahead |
-| [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
-| [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
+| [3155](bug-3155-a-read-from-oldest-had-holes.md) | critical | A read from `oldest` had holes after its first entry |
+| [3158](bug-3158-a-lane-waits-for-a-record-that-every-replica-has-damaged.md) | low | A lane waits for a record that every replica has damaged |
+| [3201](bug-3201-a-resent-record-stopped-its-producer.md) | medium | A record that was sent again on purpose stopped its producer |
 | [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | An old disk served trimmed entries and a deleted topic |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | A stopped lane blocks other lanes' readers |
-| [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | One append to a stopped lane stalled its client's appends to other lanes |
-| [3324](bug-3324-a-forced-move-rolls-back-streams-state.md) | critical | A forced move rolls back Streams' state |
 | [3346](bug-3346-recent-entries-need-the-bucket.md) | medium | Some reads of recent entries need the bucket |
-| [3349](bug-3349-one-lost-answer-stalls-the-backup.md) | medium | One lost answer stalls the backup for minutes |
+| [3547](bug-3547-a-join-from-oldest-moves-another-regions-places.md) | critical | A join from `oldest` moves another region's places |
+| [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | A link that drops only large packets begins no detour |
+| [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | Some one-way cuts took too long to get round |
+| [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | A wrong clock was shown as lag, or hid it |
+| [3611](bug-3611-a-rival-with-uneven-places-hid-atomic-entries.md) | critical | A rival start with uneven places hid atomic entries |
+| [3612](bug-3612-a-group-created-during-an-upgrade-skipped.md) | critical | A group that both sides created during an upgrade skipped entries |
+| [3615](bug-3615-a-group-in-every-region-could-not-reach-a-new-one.md) | high | A group that ran in every region could not run in one that was added |
+| [3619](bug-3619-a-large-group-takes-over-late.md) | low | A large group takes over late if its leader dies too |
+| [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | The upgrade from 0.5.0 forgot Kafka groups' members |
+| [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
 
 <!-- end -->
 
