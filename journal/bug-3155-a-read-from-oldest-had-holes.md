@@ -16,11 +16,13 @@ between two topics, or if a replica lags at that moment.
 **Fix.** A lane logs the horizon that its trims and cutoffs go by. A reader whose shards have lost entries begins beyond the furthest such horizon on its lanes, and asks again if it is overtaken before its first entry.
 All that it so passes has expired here, and every region has admitted it.
 
+An independent test of that fix still had holes in 68 of 97 reads, with two regions writing one shard. The horizon by age paired the lanes' last reported epoch with the newest admissions, and so was no place in the order. Each lane now reports both together. While a lane is down, remote entries therefore stop expiring, as local ones do.
+
 Two simpler ways would have hidden entries that must be kept. A copy's first record may show another region's trim, and not this one's. And a lane without shards of a topic takes that topic's cutoff to be the region's.
 
 **What is left.** A region keeps what another has yet to admit, and recovery reads that from `oldest`, so a reader may not pass it. To leave no hole then, retention would have to stop for every origin. Topics with different retentions have no common horizon.
 
 **Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
 
-**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
-In its one run, 1 of 61 readers lacked five remote entries. That reader began as two nodes were wiped, and the cause was not traced.
+**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and `nor_has_it_any_while_two_regions_write_one_shard`. The horizon by size has no such test. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
+In its one run, before the horizon was mended, 1 of 61 readers lacked five remote entries. That reader began as two nodes were wiped, and the cause was not traced.

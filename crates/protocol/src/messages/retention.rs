@@ -46,6 +46,8 @@ pub(crate) struct TrimScanRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Usage {
     pub closed: Epoch,
+    /// The remote epochs that come before every entry of a later epoch than that.
+    pub deps: EpochVector,
     pub newest_entry: Epoch,
     /// Empty without `retain_bytes`.
     pub sizes: Sizes,

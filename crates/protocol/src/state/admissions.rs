@@ -26,6 +26,15 @@ impl Admissions {
         self.count
     }
 
+    /// The dependencies of an epoch, given the `newest`. One that is too old to be remembered gets none.
+    pub fn deps_of(&self, epoch: Epoch, newest: EpochVector) -> EpochVector {
+        match self.recent.partition_point(|it| it.epoch <= epoch) {
+            earlier if earlier == self.recent.len() => newest,
+            0 => EpochVector::default(),
+            earlier => self.recent[earlier - 1].deps,
+        }
+    }
+
     pub fn push(&mut self, admission: Admission) {
         self.count += 1;
         self.recent.push_back(admission);

@@ -108,6 +108,32 @@ fn a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire() 
     }
 }
 
+/// BUG-3155.
+#[test]
+fn nor_has_it_any_while_two_regions_write_one_shard() {
+    let mut shape = Shape::plain(2);
+    shape.storage.retain_age = Some(Duration::from_secs(2));
+    let mut world = World::healthy(shape);
+    let sessions = [Origin(0), Origin(1)].map(|region| world.new_session(region));
+    let follower = world.read(sessions[0], &[0], Start::Beginning, Until::Forever);
+    let mut reads = Vec::new();
+    for round in 0..600 {
+        sessions.into_iter().for_each(|session| _ = world.append(session, &[0]));
+        world.run_for(Duration::from_millis(10));
+        if round % 20 == 19 {
+            reads.push(world.read(sessions[0], &[0], Start::Oldest, Until::End));
+        }
+    }
+    world.run_for(Duration::from_secs(1));
+    let all = &world.reading(follower).delivered;
+    let starts = Vec::from_iter(reads.into_iter().map(|read| {
+        let got = &world.reading(read).delivered;
+        all.windows(got.len()).position(|it| it == got).expect("a read has a hole")
+    }));
+    assert!(starts.last() > Some(&100), "nothing expired");
+    world.finish();
+}
+
 async fn first_entry(session: &Session, shard: u32, bookmark: &Bookmark) -> Result<Vec<u8>, ReadError> {
     let start = bookmark.to_string().parse().unwrap();
     let mut reader = session.read([shard], start, Until::End).await?;

@@ -172,7 +172,7 @@ impl Trimmer {
                 self.elsewhere.query(ctx, log, builder.generation);
                 sizes = Sizes::measure(ctx, self.lane, &self.elsewhere);
             }
-            self.send_usage(ctx, sizes);
+            self.send_usage(ctx, log, sizes);
         }
 
         if let Some(expired) = self.policy.in_force(ctx, shipped)
@@ -387,8 +387,12 @@ impl Trimmer {
         let closed = |lane| self.usages.get(&lane).map_or(Epoch(0), |usage| usage.closed);
         let epoch = ctx.setup.layout.all_lanes().map(closed).min().unwrap_or_default();
         let newest_entry = self.usages.values().map(|usage| usage.newest_entry).max().unwrap_or_default();
-        let (deps, last) =
-            (ctx.tip(self.lane).deps, ages.samples.last().map_or(ages.expired, |it| it.horizon));
+        let last = ages.samples.last().map_or(ages.expired, |it| it.horizon);
+        // They must be as of that epoch, or the horizon would take remote entries that follow local ones which it keeps.
+        let admitted = |lane| self.usages.get(&lane).map(|usage| usage.deps).unwrap_or_default();
+        let mut deps =
+            ctx.setup.layout.all_lanes().map(admitted).reduce(|all, it| all.lowest(&it)).unwrap_or_default();
+        deps.merge(&last.deps);
         let has_changed = newest_entry.min(epoch) > last.stamp.epoch() || deps != last.deps;
         if has_changed && ages.samples.last().is_none_or(|sample| is_as_old(sample, spacing)) {
             let horizon = Horizon { stamp: Stamp::end_of(epoch).max(last.stamp), deps };
@@ -397,9 +401,10 @@ impl Trimmer {
         ages
     }
 
-    fn send_usage(&mut self, ctx: &mut NodeContext, sizes: Sizes) {
-        let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
-        let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
+    fn send_usage(&mut self, ctx: &mut NodeContext, log: &Log, sizes: Sizes) {
+        let StreamState { closed, newest_entry, deps, .. } = *ctx.tip(self.lane);
+        let deps = log.state.admissions.deps_of(Epoch(closed.0 + 1), deps);
+        let usage = Usage { closed, deps, newest_entry, sizes, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
             let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
             ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
