@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::Args;
 use sennit::{Client, ConnectError};
-use sennit_lab::cluster::unfounded_marker;
 use tokio::time::sleep;
 
 use crate::progress::{Progress, describe_wait};
@@ -85,6 +84,7 @@ pub async fn wait_for_health(
         if excuses.excuse_full_disks {
             status.excuse_full_disks();
         }
+        #[cfg(feature = "testing")]
         if let Some(region) = region_being_founded(target) {
             status.problems.push(format!("`sennit dev` has yet to give {region} its settings"));
             status.healthy = false;
@@ -101,10 +101,14 @@ pub async fn wait_for_health(
 }
 
 /// A region of `dev`'s serves a moment before it has its settings, and its nodes cannot know that any will follow.
+#[cfg(feature = "testing")]
 fn region_being_founded(target: &Target) -> Option<String> {
     let file = target.file().ok()?;
     let (folder, regions) = (file.parent()?, target.cluster().ok()?.regions);
-    regions.into_iter().map(|it| it.name).find(|name| unfounded_marker(folder, name).exists())
+    regions
+        .into_iter()
+        .map(|it| it.name)
+        .find(|name| sennit_lab::cluster::unfounded_marker(folder, name).exists())
 }
 
 /// Nodes that turn us away look the same as dead ones, so ask whether that is what happened.
