@@ -69,8 +69,7 @@ impl Store {
         if !rows.is_empty() && self.is_damaged(stream, piece) {
             let (lane, origin, tip) = (stream.lane, stream.origin, self.log(stream).tip.index());
             tracing::info!(%lane, %origin, index = piece.first, last = piece.last, "mending records by their parity");
-            let rows =
-                rows.iter().filter(|row| row.index() <= tip).filter_map(|row| row.tail_from(piece.first));
+            let rows = rows.into_iter().filter(|row| (piece.first..=tip).contains(&row.index()));
             rows.for_each(|row| self.add(row));
         }
     }
