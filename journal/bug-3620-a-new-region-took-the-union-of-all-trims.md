@@ -13,3 +13,5 @@ That replaces the comparison of survivors' cutoffs, and so ends what was left of
 Whole records that a living origin's `retain_age` or `retain_bytes` has dropped are still not fetched from elsewhere.
 
 **The tests.** `a_new_region_gets_from_a_third_a_shard_that_its_origin_has_trimmed` and `a_new_region_joins_survivors_copies_that_lack_different_shards`. Mutants 2700 and 3620.
+
+**A second fix.** An independent test of the first found that a new region did not wait for one that had joined after the trim, though that can now have the entries. It waits for all of its elders. Only that test's script shows this.

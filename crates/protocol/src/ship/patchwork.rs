@@ -140,11 +140,13 @@ impl Patchwork {
         let Some(regions) = missed_tombstones(ctx, &record).map(|it| it.regions).max() else {
             return Some(record);
         };
-        // A region that joined after the trim may not have started yet.
+        // A region that joined after both the trim and this one may not have started yet.
         let may_have_more = |(region, donor): &(&Origin, &Donor)| {
             donor.end <= record.index()
                 && donor.bytes < MAX_WAITING_BYTES
-                && (region.0 < regions || ctx.known.regions.is_reachable(ctx.now, **region))
+                && (region.0 < regions
+                    || ctx.map.elders & crate::state::bit(**region) != 0
+                    || ctx.known.regions.is_reachable(ctx.now, **region))
                 && !ends_before(ctx, self.stream, **region, donor.end)
         };
         self.awaited = self.donors.iter().find(may_have_more).map(|(region, _)| *region);
