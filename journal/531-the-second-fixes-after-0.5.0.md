@@ -12,8 +12,33 @@
 
 The first also [judged records against the 286 promises](532-the-promises-on-c9b71d10.md): 64 held, 43 held in part, 12 were broken, and 167 were not judged.
 
-What 0.4.0 and 0.5.0 had newly stored opened and restored on that commit, with 774 checks each. Of 63 scripts of older bugs, 59 passed:
+What 0.4.0 and 0.5.0 had newly stored opened and restored on that commit, with 774 checks each. Of 62 scripts of older bugs, 58 passed:
 
 - One founds a region too early, which is now refused (BUG-2605). It has not been adapted.
 - One restores a bucket from before its first upload, and expects a topic that the restore now rightly undoes (BUG-3091). Its other 13 restores were exact.
 - Two that time heals gave no verdict, on cores with no idle time.
+
+## Independent tests of the fixes
+
+Seven more tests, on real processes, made 28 finds in these fixes. Some were worse than the bugs: one lost Streams' state, one retired the wrong region, and two skipped a group's entries.
+The fix of BUG-3615 was undone. Their scripts are in `testing/reproductions`. The tests of storage and of the last fixes had only about ten minutes of runs.
+
+They also read each fault test that was changed. Most are as strict or stricter. These are not:
+
+| Test | What it now allows |
+|---|---|
+| The simulator's check that ranges are merged (BUG-3560) | No merge, if the only heir has too little room. It trusts the node's own count of that. |
+| `a_read_from_the_oldest_entry_gets_what_one_lane_keeps_behind_another_lanes_trim` | A reader whose shard has lost entries may pass kept ones that have expired (BUG-3155). |
+| `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged` | A twin that no refusal explains is refused once (BUG-3201). |
+| A new check in `every_client_under_faults.py` | kafka-python may report a stored record as failed, beside another partition's oversized one. |
+
+One reader also checked the arguments that no fix exists. None holds in full:
+
+| Bug | What its argument overlooks |
+|---|---|
+| 3057 | A broker could close the connection in place of a late answer. That would narrow it. |
+| 3080 | The old home could work on to a prefix of both regions' orders before an unforced move. |
+| 3158 | Repair from a bucket, or from another region. Its argument about promise 8's exceptions holds. |
+| 3306 | A decision that is copied to a majority of the region would survive the loss that was shown. |
+
+Nobody has checked that of BUG-3304.

@@ -7,7 +7,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 Journal [530](530-the-first-fixes-after-0.5.0.md) and [531](531-the-second-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, probably by BUG-3155.
+1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, and has not run since BUG-3155's second fix. Journal 531 has untried remedies for four of the bugs.
 2. **Outages:** BUG-3588, 3587, 3306, 3346, 3158, 3633, 3006, 3619, 340, 361 and 1845. BUG-384 and 386 are untouched.
 3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
 4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.
@@ -16,7 +16,8 @@ Not built: random seeds that compare restores and new regions with a model, or t
 
 Not checked:
 
-- No independent test has run the last fixes of BUG-3616, 3622 and 3635, or any of 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614 were never seen to fail.
+- No independent test has run the last fixes of BUG-3053, 3098, 3151, 3155, 3616, 3620, 3622 and 3635, or any of 2780, 3349, 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614, and the second ones of 3155 and 3635, were never seen to fail.
+- Not traced: at a round trip of 1.5 s, a backlog of 22 MB took 18 s to cross, and once over 38. Twelve starved nodes got no links between regions in 60 s. A new region whose nodes were killed as it copied had not caught up in 100 s.
 - No independent test has run the last fixes of BUG-3028, 3075, 3079, 3091, 3410 and 3411. Those of 3024, 3025, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
 - The tests of the first fixes of groups and restores failed with twenty planted bugs at once, and not one by one. Those of BUG-2605, 3004, 3031, 3044, 3114, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
 - The promise of reads in an outage now needs a second holder after a restart or a pause (BUG-3304). Several folders of `testing/reproductions` have near copies of one rig.
