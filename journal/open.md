@@ -7,7 +7,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 Journal [530](530-the-first-fixes-after-0.5.0.md) and [531](531-the-second-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, and has not run since BUG-3155's second fix. Journal 531 has untried remedies for four of the bugs.
+1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3601, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, and has not run since BUG-3155's second fix. Journal 531 has untried remedies for four of the bugs.
 2. **Outages:** BUG-3588, 3587, 3306, 3346, 3158, 3633, 3006, 3619, 340, 361 and 1845. BUG-384 and 386 are untouched.
 3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
 4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.

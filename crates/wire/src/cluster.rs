@@ -276,9 +276,10 @@ impl Cluster {
         self.origins().zip(&self.regions).find(|(_, region)| region.name == name).map(|(origin, _)| origin)
     }
 
-    /// Whether another region has the place of any of these. Stamps and orders would then be taken for another's.
+    /// Whether any of these regions has another place here. Stamps and orders would then be taken for another's.
     pub fn has_other_order(&self, names: &[String]) -> bool {
-        self.regions.iter().zip(names).any(|(ours, theirs)| ours.name != *theirs)
+        let mut places = names.iter().map(|name| self.origin_named(name)).enumerate();
+        places.any(|(theirs, ours)| ours.is_some_and(|it| usize::from(it.0) != theirs))
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (Origin, &NodeInfo)> {
