@@ -440,7 +440,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | **open** | A link that drops only large packets begins no detour |
 | [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | **open** | Some one-way cuts took too long to get round |
 | [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | **open** | A wrong clock was shown as lag, or hid it |
-| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | fixed | A client's cluster file could swap two other regions |
+| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | **open** | A client's cluster file could swap two other regions |
 | [3602](bug-3602-a-killed-restore-lost-its-report.md) | low | fixed | A restore that was killed at its end lost its report |
 | [3603](bug-3603-dev-was-healthy-before-its-settings.md) | low | fixed | `dev` was healthy before it had its settings |
 | [3604](bug-3604-a-seeds-check-began-during-a-stall.md) | test | fixed | A seed's check began during a stall, and a seed that spun was not named |

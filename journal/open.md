@@ -112,6 +112,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | A link that drops only large packets begins no detour |
 | [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | Some one-way cuts took too long to get round |
 | [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | A wrong clock was shown as lag, or hid it |
+| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | A client's cluster file could swap two other regions |
 | [3611](bug-3611-a-rival-with-uneven-places-hid-atomic-entries.md) | critical | A rival start with uneven places hid atomic entries |
 | [3612](bug-3612-a-group-created-during-an-upgrade-skipped.md) | critical | A group that both sides created during an upgrade skipped entries |
 | [3615](bug-3615-a-group-in-every-region-could-not-reach-a-new-one.md) | high | A group that ran in every region could not run in one that was added |
