@@ -42,3 +42,20 @@ One reader also checked the arguments that no fix exists. None holds in full:
 | 3306 | A decision that is copied to a majority of the region would survive the loss that was shown. |
 
 Nobody has checked that of BUG-3304.
+
+## What the fixes cost
+
+8e52cd6e and 08716b1b ran in turn on a quiet 32-core VM, as in [530](530-the-first-fixes-after-0.5.0.md#what-the-fixes-cost), with seed 1311. No scene had a violation. Kafka's records were not checked.
+
+| Figure | 0.5.0 | With the fixes |
+|---|---|---|
+| Main: thousands of appends a second for each core | 96, 113, 107 | 78, 93, 94 |
+| Main: p99 of appends, in ms | 17.9, 11.9, 19.2 | 45.1, 17.5, 16.9 |
+| Main: p99 of atomic appends | 36.1, 27.3, 34.3 | 82.4, 38.1, 38.7 |
+| Main: p99 of remote delivery | 161, 145, 152 | 245, 165, 165 |
+| Catch-up, in seconds | 7.6, 3.2, 3.7 | 4.1, 3.9, 3.8 |
+| Catch-up: longest stall, in ms | 51, 59, 80 | 67, 58, 59 |
+| Kafka: thousands of records a second for each core | 211, 251, 224 | 243, 236, 201 |
+| Kafka: p99, in ms | 20, 18, 18 | 17, 18, 22 |
+
+**The main job does about 13% less for each core,** by the medians. Its generator fell behind in all three runs, and in one of 0.5.0's. The cause was not profiled. BUG-3094's fix, which walks each stored record's entries, is the likeliest.
