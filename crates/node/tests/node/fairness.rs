@@ -205,9 +205,14 @@ async fn pages_that_are_never_taken_are_counted_and_give_way() {
 async fn native_connections_give_way() {
     let (fixture, hog) = node_and_hog("none", "none").await;
     let mut held = Vec::new();
-    while let Some(client) = Raw::client(&fixture, Some(&hog)).await {
-        held.push(client);
-    }
+    // The fixture's own connections may take a moment to close.
+    eventually(async || {
+        while let Some(client) = Raw::client(&fixture, Some(&hog)).await {
+            held.push(client);
+        }
+        held.len() >= 400
+    })
+    .await;
     assert_eq!(held.len(), 400);
     assert_others_are_served(&fixture).await;
     held.pop().unwrap().until_closed().await;
