@@ -22,6 +22,9 @@ async fn node_and_hog(append: &str, read: &str) -> (Fixture, String) {
     setrlimit(Resource::Nofile, Rlimit { current: Some(maximum), ..limit }).unwrap();
     let fixture = Fixture::secure(&[("east", 1)]);
     fixture.configure("east-1", |config| config.max_clients = Some(400));
+    // It is then no broker. One would take a connection of its own after 10 s.
+    let address = &fixture.cluster.regions[0].nodes[0].address;
+    fixture.configure("east-1", |config| config.listen = Some(address.clone()));
     let hog = fixture.add_token("hog", append, read);
     let fixture = fixture.started();
     Port::ready(&fixture, "east-1").await;
@@ -205,14 +208,9 @@ async fn pages_that_are_never_taken_are_counted_and_give_way() {
 async fn native_connections_give_way() {
     let (fixture, hog) = node_and_hog("none", "none").await;
     let mut held = Vec::new();
-    // The fixture's own connections may take a moment to close.
-    eventually(async || {
-        while let Some(client) = Raw::client(&fixture, Some(&hog)).await {
-            held.push(client);
-        }
-        held.len() >= 400
-    })
-    .await;
+    while let Some(client) = Raw::client(&fixture, Some(&hog)).await {
+        held.push(client);
+    }
     assert_eq!(held.len(), 400);
     assert_others_are_served(&fixture).await;
     held.pop().unwrap().until_closed().await;
