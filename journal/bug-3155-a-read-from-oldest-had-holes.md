@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That can be so while a split keeps older entries for another region, in a region that was just restored or added,
+**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That is common if several regions write its shards while entries expire. It can also be so while a split keeps older entries for another region, in a region that was just restored or added,
 between two topics, or if a replica lags at that moment.
 
 **How to avoid it.** Read from a time that is within the retention. That fails if any entry is missing.
@@ -17,6 +17,7 @@ between two topics, or if a replica lags at that moment.
 All that it so passes has expired here, and every region has admitted it.
 
 An independent test of that fix still had holes in 68 of 97 reads, with two regions writing one shard. The horizon by age paired the lanes' last reported epoch with the newest admissions, and so was no place in the order. Each lane now reports both together. While a lane is down, remote entries therefore stop expiring, as local ones do.
+**That was not enough:** the script still has holes in 43 of 92 reads, though the simulator's test passes. The cause is not known.
 
 Two simpler ways would have hidden entries that must be kept. A copy's first record may show another region's trim, and not this one's. And a lane without shards of a topic takes that topic's cutoff to be the region's.
 

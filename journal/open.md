@@ -7,7 +7,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 Journal [530](530-the-first-fixes-after-0.5.0.md) and [531](531-the-second-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3601, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, and has not run since BUG-3155's second fix. Journal 531 has untried remedies for four of the bugs.
+1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3601, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, and BUG-3155's second fix did not cure its script. Journal 531 has untried remedies for four of the bugs.
 2. **Outages:** BUG-3588, 3587, 3306, 3346, 3158, 3633, 3006, 3619, 340, 361 and 1845. BUG-384 and 386 are untouched.
 3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
 4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.
@@ -17,7 +17,8 @@ Not built: random seeds that compare restores and new regions with a model, or t
 Not checked:
 
 - **Seed 95000741 fails on 08716b1b, and may be a loss.** The horizon by size passed an atomic entry whose slot was still open. Its topic's retention then changed, the copy was committed, and the earlier horizon seems to have taken it. Whether that change had been acknowledged is not known.
-- Seeds 95000894 and 95002222 fail there too, and are not traced. In each, a reader had no answer for 0.7 or 1.5 s in a split, beside a weak node.
+- The node in `fairness.rs` is no longer a broker, since its sweep took one of the 400 connections after 10 s. Nobody else has checked that change.
+- Seeds 95000894 and 95002222 fail there too, and are not traced. In each, a reader had no answer for 0.7 or 1.5 s in a split, beside a weak node. Nor is 95004572, in which a disk stays full. The other 4,996 seeds from 95000000 passed.
 - No independent test has run the last fixes of BUG-3053, 3098, 3151, 3155, 3616, 3620, 3622 and 3635, or any of 2780, 3349, 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614, and the second ones of 3155 and 3635, were never seen to fail.
 - Not traced: at a round trip of 1.5 s, a backlog of 22 MB took 18 s to cross, and once over 38. Twelve starved nodes got no links between regions in 60 s. A new region whose nodes were killed as it copied had not caught up in 100 s.
 - No independent test has run the last fixes of BUG-3028, 3075, 3079, 3091, 3410 and 3411. Those of 3024, 3025, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
