@@ -17,6 +17,7 @@ Not built: random seeds that compare restores and new regions with a model, or t
 Not checked:
 
 - **Seed 95000741 fails on 08716b1b, and may be a loss.** The horizon by size passed an atomic entry whose slot was still open. Its topic's retention then changed, the copy was committed, and the earlier horizon seems to have taken it. Whether that change had been acknowledged is not known.
+- **Six of 1,005 scripts fail under `SENNIT_SIM_SALT=1311`, and are not traced.** Take `a_map_from_before_the_first_record_does_not_found_the_region_again` first, since it checks safety. The others are BUG-3306's two, `replays_take_what_appends_leave_of_a_link`, `a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`, and seed 25150908 among those that once failed.
 - The node in `fairness.rs` is no longer a broker, since its sweep took one of the 400 connections after 10 s. Nobody else has checked that change.
 - Seeds 95000894 and 95002222 fail there too, and are not traced. In each, a reader had no answer for 0.7 or 1.5 s in a split, beside a weak node. Nor is 95004572, in which a disk stays full. The other 4,996 seeds from 95000000 passed.
 - No independent test has run the last fixes of BUG-3053, 3098, 3151, 3155, 3616, 3620, 3622 and 3635, or any of 2780, 3349, 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614, and the second ones of 3155 and 3635, were never seen to fail.
