@@ -157,6 +157,16 @@ def test_a_coordinator_that_wakes_gives_no_stale_offset(own_cluster):
         cluster.wait_until_healthy()
 
 
+def test_a_coordinator_whose_successor_has_come_and_gone_takes_its_groups_back(own_cluster):
+    """BUG-3700. The appended record is the one with which a coordinator begins."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    topic = cluster.create_topic()
+    for offset in range(10):
+        commit(cluster.bootstrap(), "billing", topic, {0: offset})
+        cluster.run("append", "--shard", "_kafka.groups/1", "--input", "json", stdin='{"data_base64": "AA=="}')
+    assert committed(cluster.bootstrap(), "billing") == {0: 9}
+
+
 def test_every_broker_gives_a_groups_last_commit(cluster, topic):
     """BUG-2280."""
     group, brokers = new_name(), [Connection(address) for address in cluster.brokers().values()]

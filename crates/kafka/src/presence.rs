@@ -59,9 +59,14 @@ impl Presence {
         self.end_step(&mut self.state.lock(), Instant::now());
     }
 
+    /// Of the request that is beginning.
+    pub fn received_at(&self) -> Instant {
+        self.state.lock().received_at
+    }
+
     /// A session for the request that is beginning. Its appends are withdrawn if the caller leaves.
     pub fn session(&self, client: &Client) -> Session {
-        let received_at = self.state.lock().received_at;
+        let received_at = self.received_at();
         client.session().on_behalf_of(self.departure.caller(&self.stalls, received_at, received_at))
     }
 

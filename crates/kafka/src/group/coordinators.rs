@@ -55,10 +55,13 @@ impl Coordinators {
 
     pub async fn get(&self, shard: Shard) -> Result<Arc<Coordinator>, ResponseError> {
         let mut slot = self.shards[shard.number() as usize].lock().await;
-        if let Some(coordinator) = slot.as_ref().filter(|it| !it.has_resigned()) {
+        // A shard can go to another broker and come back while this one is paused.
+        if let Some(coordinator) = slot.as_ref().filter(|it| !it.has_resigned() && !it.log.is_fenced()) {
             return Ok(coordinator.clone());
         }
-        *slot = None;
+        if let Some(former) = slot.take() {
+            former.resign();
+        }
         let client = self.client().await.map_err(unavailable)?;
         if !leads(&client, &*self.host, shard) {
             return Err(ResponseError::NotCoordinator);

@@ -92,8 +92,13 @@ impl Log {
             reader.catch_up(|entry| self.apply(entry)).await?;
             self.progress.lock().fresh_at = Some(began_at);
         }
-        ensure!(!self.progress.lock().is_fenced, "another broker has become the coordinator");
+        ensure!(!self.is_fenced(), "another broker has become the coordinator");
         Ok(reader.bookmark())
+    }
+
+    /// Whether it has read a successor's first record.
+    pub fn is_fenced(&self) -> bool {
+        self.progress.lock().is_fenced
     }
 
     /// Whether it is known that no successor had begun so long ago.

@@ -29,6 +29,7 @@ mod streams;
 mod takeover;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -47,6 +48,7 @@ use sennit::kafka_groups::{roster, stored, topics_under};
 use sennit::{KeyHash, Shard, TopicId};
 pub use sennit_gateway::KAFKA_GROUPS_TOPIC as TOPIC;
 use sennit_wire::{GROUP_PREFIX, KAFKA_GROUPS_SHARDS as SHARDS, MAX_TOPIC_NAME_BYTES, ShardRanges};
+use tokio::time::sleep;
 
 use self::coordinator::Coordinator;
 pub use self::coordinators::Coordinators;
@@ -58,6 +60,9 @@ use crate::broker::Caller;
 use crate::frame::Request;
 
 const MAX_NAME_BYTES: usize = 1024;
+/// See [`with_retries`]. A client of a former coordinator is sent on this much later.
+const RETRY_TIME: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// In FindCoordinator, the kinds of key.
 const GROUP_KEY: i8 = 0;
 const TRANSACTION_KEY: i8 = 1;
@@ -74,19 +79,25 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
             caller.broker.contact.check(&caller.client().await?).await?;
             request.answer(&find_coordinator(caller, request.decode()?).await)
         }
-        ApiKey::JoinGroup => request
-            .answer(&join(caller, &request.header, request.decode()?).await.unwrap_or_else(refused_join)),
+        ApiKey::JoinGroup => {
+            let asked = request.decode()?;
+            let outcome = with_retries(caller, || join(caller, &request.header, &asked)).await;
+            request.answer(&outcome.unwrap_or_else(refused_join))
+        }
         ApiKey::SyncGroup => {
             let refused = |error: ResponseError| SyncGroupResponse::default().with_error_code(error.code());
-            request.answer(&sync(caller, request.decode()?).await.unwrap_or_else(refused))
+            let asked = request.decode()?;
+            request.answer(&with_retries(caller, || sync(caller, &asked)).await.unwrap_or_else(refused))
         }
         ApiKey::Heartbeat => {
-            let outcome = heartbeat(caller, request.decode()?).await;
+            let asked = request.decode()?;
+            let outcome = with_retries(caller, || heartbeat(caller, &asked)).await;
             request.answer(&HeartbeatResponse::default().with_error_code(code_of(&outcome)))
         }
         ApiKey::LeaveGroup => {
             let refused = |error: ResponseError| LeaveGroupResponse::default().with_error_code(error.code());
-            request.answer(&leave(caller, request.decode()?).await.unwrap_or_else(refused))
+            let asked = request.decode()?;
+            request.answer(&with_retries(caller, || leave(caller, &asked)).await.unwrap_or_else(refused))
         }
         ApiKey::OffsetCommit => {
             request.answer(&offsets::commit(caller, &request.header, request.decode()?).await)
@@ -96,11 +107,31 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
         ApiKey::ListGroups => {
             let busy = ListGroupsResponse::default()
                 .with_error_code(ResponseError::CoordinatorLoadInProgress.code());
-            request.answer(&list(caller, request.decode()?).await.unwrap_or(busy))
+            let asked = request.decode()?;
+            request.answer(&with_retries(caller, || list(caller, &asked)).await.unwrap_or(busy))
         }
         ApiKey::DeleteGroups => request.answer(&delete(caller, request.decode()?).await),
         key => bail!("a {key:?} request is out of place"),
     }
+}
+
+/// Tries a request again, as its client would, while it fails for want of a coordinator. Brokers hear of a move at
+/// different times, and a lane ends its leases when its head changes. librdkafka fails a commit after 300 ms of that.
+///
+/// The time counts from the request's arrival, so the waits on one connection do not add up, and no late request is repeated.
+async fn with_retries<T, F: Future<Output = Result<T, ResponseError>>>(
+    caller: &Caller,
+    attempt: impl Fn() -> F,
+) -> Result<T, ResponseError> {
+    let deadline = caller.presence.received_at() + RETRY_TIME;
+    let mut outcome = attempt().await;
+    while matches!(outcome, Err(ResponseError::NotCoordinator)) && Instant::now() < deadline {
+        sleep(RETRY_INTERVAL).await;
+        if Instant::now() < deadline {
+            outcome = attempt().await;
+        }
+    }
+    outcome
 }
 
 async fn coordinator_of(
@@ -171,31 +202,31 @@ async fn find_coordinator(caller: &Caller, request: FindCoordinatorRequest) -> F
 async fn join(
     caller: &Caller,
     header: &RequestHeader,
-    request: JoinGroupRequest,
+    request: &JoinGroupRequest,
 ) -> Result<JoinGroupResponse, ResponseError> {
     let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
     let can_be_offered_id = header.request_api_version >= 4;
     // A subscription holds back trims, so it counts only for a reader of the whole topic, as a native group's does.
     let granted = &caller.credentials.authorization.grants.read;
     let may_read = |topic: &str| TopicId::of(topic).is_ok_and(|id| granted.contains_topic(id));
-    let mut topics = consumer::subscribed_topics(&request);
+    let mut topics = consumer::subscribed_topics(request);
     topics.retain(|name| name.len() <= MAX_TOPIC_NAME_BYTES && topics_under(name).into_iter().all(may_read));
     coordinator
-        .join(&request, &topics, header.client_id.as_deref().unwrap_or_default(), can_be_offered_id)
+        .join(request, &topics, header.client_id.as_deref().unwrap_or_default(), can_be_offered_id)
         .await
 }
 
-async fn sync(caller: &Caller, request: SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {
-    coordinator_of(caller, &request.group_id, Access::Write).await?.sync(&request).await
+async fn sync(caller: &Caller, request: &SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {
+    coordinator_of(caller, &request.group_id, Access::Write).await?.sync(request).await
 }
 
-async fn heartbeat(caller: &Caller, request: HeartbeatRequest) -> Result<(), ResponseError> {
+async fn heartbeat(caller: &Caller, request: &HeartbeatRequest) -> Result<(), ResponseError> {
     let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
     let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
     coordinator.heartbeat(&request.group_id, who, request.generation_id).await
 }
 
-async fn leave(caller: &Caller, request: LeaveGroupRequest) -> Result<LeaveGroupResponse, ResponseError> {
+async fn leave(caller: &Caller, request: &LeaveGroupRequest) -> Result<LeaveGroupResponse, ResponseError> {
     let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
     let leave =
         |who: Identity| coordinator.with_members(&request.group_id, |members, now| members.leave(who, now));
@@ -204,7 +235,7 @@ async fn leave(caller: &Caller, request: LeaveGroupRequest) -> Result<LeaveGroup
         leave(Identity { id: &request.member_id, instance: None })?;
     }
     let mut members = Vec::new();
-    for member in request.members {
+    for member in request.members.iter().cloned() {
         let outcome =
             leave(Identity { id: &member.member_id, instance: member.group_instance_id.as_deref() });
         let response =
@@ -229,13 +260,14 @@ async fn describe(caller: &Caller, mut request: DescribeGroupsRequest) -> Descri
     request.groups.dedup();
     let mut groups = Vec::new();
     for name in request.groups {
-        groups.push(describe(&name).await.unwrap_or_else(refused).with_group_id(name));
+        groups
+            .push(with_retries(caller, || describe(&name)).await.unwrap_or_else(refused).with_group_id(name));
     }
     DescribeGroupsResponse::default().with_groups(groups)
 }
 
 /// This broker's groups that the caller may read. Clients ask every broker.
-async fn list(caller: &Caller, request: ListGroupsRequest) -> Result<ListGroupsResponse, ResponseError> {
+async fn list(caller: &Caller, request: &ListGroupsRequest) -> Result<ListGroupsResponse, ResponseError> {
     let is_wanted = |group: &DescribedGroup| {
         let states = &request.states_filter;
         states.is_empty() || states.iter().any(|state| state.eq_ignore_ascii_case(&group.group_state))
@@ -258,7 +290,8 @@ async fn list(caller: &Caller, request: ListGroupsRequest) -> Result<ListGroupsR
 async fn delete(caller: &Caller, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
     let mut results = Vec::new();
     for name in request.groups_names {
-        let outcome = async { coordinator_of(caller, &name, Access::Write).await?.delete(&name).await }.await;
+        let delete = || async { coordinator_of(caller, &name, Access::Write).await?.delete(&name).await };
+        let outcome = with_retries(caller, delete).await;
         results.push(DeletableGroupResult::default().with_group_id(name).with_error_code(code_of(&outcome)));
     }
     DeleteGroupsResponse::default().with_results(results)

@@ -26,7 +26,7 @@ use super::filter::group_named_by;
 use super::log::Log;
 use super::membership::{Identity, text};
 use super::stored::{Commit, PartitionName, Version};
-use super::{code_of, coordinator_of};
+use super::{code_of, coordinator_of, with_retries};
 use crate::broker::Caller;
 use crate::failure::Failure;
 use crate::source::{Source, is_merged};
@@ -43,7 +43,7 @@ pub async fn commit(
     header: &RequestHeader,
     request: OffsetCommitRequest,
 ) -> OffsetCommitResponse {
-    let refusals = store(caller, header, &request).await;
+    let refusals = with_retries(caller, || store(caller, header, &request)).await;
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().map(|asked| {
             let refusal = match &refusals {
@@ -149,7 +149,7 @@ async fn bookmark_at(client: &Client, source: &Source, offset: u64) -> Result<Op
 }
 
 pub async fn fetch(caller: &Caller, request: OffsetFetchRequest) -> OffsetFetchResponse {
-    let found = load(caller, &request).await;
+    let found = with_retries(caller, || load(caller, &request)).await;
     let response = OffsetFetchResponse::default().with_error_code(code_of(&found));
     // Version 1 has an error only for each partition.
     response.with_topics(found.unwrap_or_else(|error| {
