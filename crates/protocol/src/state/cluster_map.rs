@@ -145,6 +145,16 @@ impl Placement {
         }
     }
 
+    /// Whether the lane may not open on that replica set's empty disks. If no generation is known to have committed
+    /// anything, the first still may have, since the map may be an old copy.
+    pub fn needs_a_disk_of(&self, replica_set: &ReplicaSet) -> bool {
+        let has_processes = |it: &&ReplicaSet| it.members.iter().all(|member| member.boot_id != BootId(0));
+        match self.active {
+            Generation(0) => self.earlier.iter().find(has_processes) == Some(replica_set),
+            active => replica_set.generation == active,
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         self.active == self.generation()
     }

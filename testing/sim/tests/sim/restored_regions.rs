@@ -147,10 +147,14 @@ fn a_region_whose_disks_are_all_empty_waits_for_them() {
 fn a_map_from_before_the_first_record_does_not_found_the_region_again() {
     let mut world = World::new(Shape::of(&[4], 2, 2), 1);
     let nodes = world.nodes_of(EAST);
+    let late = Party::Node(nodes[3]);
+    world.allow_unfired_faults();
+    world.drop_messages(move |it| it.to == late && it.replication().is_some());
     world.run_until("the first map", |world| reports(world, EAST)[3].routes.version > (0, 0));
     nodes[..3].iter().for_each(|node| world.crash(*node));
     world.run_for(Duration::from_millis(100));
     let early = world.disk(nodes[3]).clone();
+    world.clear_filter();
     nodes[..3].iter().for_each(|node| world.start(*node));
     world.await_health();
     let session = world.new_session(EAST);
@@ -164,6 +168,36 @@ fn a_map_from_before_the_first_record_does_not_found_the_region_again() {
     assert!(reports(&world, EAST)[3].routes.version > (0, 0), "the disk had no map");
     assert!(reports(&world, EAST).iter().all(|it| !it.controller.founded));
     assert!(is_refused(&mut world, EAST));
+
+    world.roll_back(&disks);
+    assert_eq!(visible(&mut world, EAST), [first]);
+}
+
+/// BUG-3760.
+#[test]
+fn a_map_from_before_a_lanes_first_commit_does_not_open_it_on_empty_disks() {
+    let mut world = World::new(Shape::of(&[4], 2, 2), 1);
+    let nodes = world.nodes_of(EAST);
+    world
+        .run_until("a first record", |world| world.server(nodes[3]).unwrap().store().last(Lane(1)).index > 0);
+    nodes[..3].iter().for_each(|node| world.crash(*node));
+    world.run_for(Duration::from_millis(100));
+    let early = world.disk(nodes[3]).clone();
+    assert!(!world.replicas(EAST, Lane(0)).contains(&nodes[3]));
+    nodes[..3].iter().for_each(|node| world.start(*node));
+    world.await_health();
+    let session = world.new_session(EAST);
+    let first = append(&mut world, session, 0);
+
+    let disks = world.back_up_region(EAST);
+    nodes.iter().for_each(|node| world.wipe(*node));
+    world.roll_back(&[(nodes[3], early)]);
+    for _ in 0..2 {
+        nodes.iter().for_each(|node| world.start(*node));
+        world.run_for(AMPLE);
+        assert!(is_refused(&mut world, EAST));
+        nodes.iter().for_each(|node| world.crash(*node));
+    }
 
     world.roll_back(&disks);
     assert_eq!(visible(&mut world, EAST), [first]);

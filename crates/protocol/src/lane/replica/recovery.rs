@@ -170,7 +170,7 @@ impl Recovery {
                 && map.excluded.get(&node).is_some_and(|exclusion| own_disks >= exclusion.min_disks())
         };
         // H4: a state that an outsider took for repair says nothing of what its generation committed later.
-        let has_a_disk = own_disks > 0 || replica_set.generation != self.placement.active;
+        let has_a_disk = own_disks > 0 || !self.placement.needs_a_disk_of(replica_set);
         self.has_intact_member(replica_set, last)
             || (has_a_disk && replica_set.nodes().all(|node| accounted_for(node) || is_excused(node)))
     }
