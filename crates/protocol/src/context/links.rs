@@ -26,7 +26,7 @@ use super::outbox::Outbox;
 use crate::messages::LinkEvent;
 use crate::messages::{
     Channel, ConnectionId, HeadMessage, HeadTime, LaneMessage, LinkBacklog, Message, Output, PART_BYTES,
-    PeerMessage, ReplicaMessage, Replicate, ReplicationMessage, Timing, Vitals,
+    PeerMessage, ReplicaMessage, Replicate, ReplicationMessage, ShippingMessage, Timing, Vitals,
 };
 use crate::state::ClusterMap;
 use crate::timeouts::{CLIENT_SILENCE_TIMEOUT, FULL_LINK_HOLD_DOWN, MAX_TRANSFER_WAIT, SLOW_MESSAGE_DELAY};
@@ -319,9 +319,13 @@ impl NodeContext {
     }
 
     pub fn send_to_remote_head(&mut self, origin: Origin, lane: Lane, message: HeadMessage) {
-        if let Some(&head) = self.known.regions.replicas(origin, lane).first()
-            && self.known.regions.is_reachable(self.now, origin)
+        let regions = &self.known.regions;
+        let Some(&head) = regions.replicas(origin, lane).first() else { return };
+        if !regions.paths.answers(self.now, head)
+            && let Some(relays @ [Some(_), _]) = regions.paths.relays_to(self.now, head)
         {
+            self.send_batch(head, relays, vec![ShippingMessage::Head(lane, Box::new(message))]);
+        } else if regions.is_reachable(self.now, origin) {
             self.send(head, Message::Head(lane, message));
         }
     }

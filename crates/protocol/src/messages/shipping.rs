@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use sennit_wire::{
-    EpochVector, Index, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, StreamState, Wire,
+    EpochVector, Index, Lane, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, StreamState,
+    Wire,
 };
 
-use super::Channel;
+use super::{Channel, HeadMessage};
 use crate::state::{GenerationHistory, RegionUuids, RestorePoint, TrimPoint};
 
 #[derive(Clone, Debug, Wire)]
@@ -53,6 +54,8 @@ pub enum ShippingMessage {
         id: u64,
         padding: Bytes,
     },
+    /// Between the heads of two regions, when only relays join them.
+    Head(Lane, Box<HeadMessage>),
 }
 
 impl ShippingMessage {
@@ -60,6 +63,7 @@ impl ShippingMessage {
         match self {
             Self::Records { .. } | Self::Sent { .. } | Self::Tally(_) => Channel::Bulk,
             Self::ProbeAnswer { padding, .. } if !padding.is_empty() => Channel::Bulk,
+            Self::Head(..) => Channel::Data,
             _ => Channel::Control,
         }
     }

@@ -139,6 +139,21 @@ fn create(world: &mut World, region: Origin, name: &'static str) {
     world.block_on(&process, async move { client.create_topic(name, 1).await.unwrap() });
 }
 
+/// BUG-3761.
+#[test]
+fn a_head_asks_another_region_about_a_topic_round_a_cut_link() {
+    let mut world = World::healthy(Shape::plain(2));
+    let remote = Party::Node(world.replicas(WEST, Lane(world.shape().cluster.lanes))[0]);
+    for node in world.nodes_of(EAST).into_iter().map(Party::Node) {
+        world.cut(node, remote);
+        world.cut(remote, node);
+    }
+    world.run_for(Duration::from_secs(3));
+    let absent = append_unchecked(&mut world, "absent");
+    let refusal = Refusal::UnknownShard(TopicId::of("absent").unwrap().shard(0));
+    assert_eq!(outcome_of(&mut world, &absent), Err(refusal.into()));
+}
+
 /// BUG-1082.
 #[test]
 fn a_head_refuses_a_topic_that_no_region_has_and_waits_for_one_that_is_on_its_way() {
