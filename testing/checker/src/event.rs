@@ -110,6 +110,11 @@ pub enum Event {
     ReadOpened {
         reader: u64,
     },
+    /// The application will ask this reader for nothing for so long, though its client goes on.
+    ReadPaused {
+        reader: u64,
+        nanos: u64,
+    },
     /// Every field is as the reader got it: `shards` are all of the entry's.
     Delivered {
         reader: u64,

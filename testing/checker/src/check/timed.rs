@@ -173,6 +173,7 @@ impl Flow {
             (reader.region == self.region && is_following && is_owed && !place.has_moved)
                 && ledger.shards_of(entry).any(|shard| reader.shards.contains(&shard))
                 && timeline.is_present(reader.client, during)
+                && reader.is_asked_throughout(during)
         });
         let Some(((follower, _), _)) = follower else { return false };
         let earlier = self.first_deliveries.partition_point(|at| ledger.header.is_before(*at, during.start));

@@ -148,6 +148,9 @@ impl Ledger {
                 );
             }
             Event::ReadOpened { reader } => self.open_read(at, reader, report),
+            Event::ReadPaused { reader, nanos } => {
+                self.pause_read(at..at.saturating_add(nanos), reader, report)
+            }
             Event::Delivered { reader, id, digest, origin, ref shards, stamp } => {
                 let content = appends::Content { origin, shards: &ascending(shards), digest };
                 self.deliver(at, reader, id, &content, stamp, report);

@@ -23,6 +23,7 @@ pub(crate) struct Reader {
     pub latest: Time,
     /// The waits of a read to the end that were over the header's bound.
     pub long_waits: Vec<Range<Time>>,
+    pauses: Vec<Range<Time>>,
 }
 
 impl Reader {
@@ -49,7 +50,12 @@ impl Reader {
             deliveries: Vec::new(),
             latest: at,
             long_waits: Vec::new(),
+            pauses: Vec::new(),
         }
+    }
+
+    pub fn is_asked_throughout(&self, during: &Range<Time>) -> bool {
+        self.pauses.iter().all(|pause| pause.end <= during.start || during.end <= pause.start)
     }
 
     fn progress(&mut self, at: Time, allowance: Option<u64>) {
@@ -81,6 +87,15 @@ impl Ledger {
         if reader.start == Start::End {
             reader.opened = reader.opened.min(at);
         }
+    }
+
+    /// The waits before and after a pause are each judged.
+    pub(super) fn pause_read(&mut self, during: Range<Time>, id: u64, report: &mut Report) {
+        let Some(number) = self.live_reader(id, report) else { return };
+        let reader = &mut self.readers[number as usize];
+        reader.progress(during.start, self.header.allowance(self.header.bounds.local_wait_ms));
+        reader.latest = during.end;
+        reader.pauses.push(during);
     }
 
     pub(super) fn deliver(

@@ -110,6 +110,10 @@ impl World {
     /// The reader's application asks for nothing for a while, though its client goes on.
     pub fn lag(&mut self, id: ReaderId, duration: Duration) {
         self.reading_mut(id).lags_until = self.reading(id).lags_until.max(self.now + duration);
+        if self.reading(id).ending.is_none() {
+            let nanos = self.reading(id).lags_until.0 - self.now.0;
+            self.record_for(id, Mark::ReadPaused { reader: id.0 as u64, nanos });
+        }
     }
 
     pub fn abandon(&mut self, id: ReaderId) {

@@ -1,0 +1,12 @@
+# BUG-3762: the checker blamed a split for a reader that was not being asked
+
+2027-01-09. Severity: low. Status: fixed.
+
+**How it showed.** Seeds 95000894 and 95002222 failed on 08716b1b. In each, a read to the end had no answer for 0.7 or 1.5 s in a split.
+
+**Cause.** The simulator's crowd leaves some readers unpolled for up to 2 s, and did not record that. In the first seed every page had come within 20 ms.
+Both seeds have a weak node, which was a false lead.
+
+**Fix.** The history has `read_paused`. The waits before and after a pause are each judged, and a follower that is paused is no witness of a late heal.
+
+**Test.** `a_reader_waits_only_while_it_is_asked`, and both seeds.
