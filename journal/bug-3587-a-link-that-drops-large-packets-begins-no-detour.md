@@ -1,17 +1,15 @@
 # BUG-3587: a link that drops only large packets begins no detour
 
-2027-01-09. Severity: medium. Status: **open**.
-
-**Kind.** Outages and stalls.
-
-**What happens.** If a link inside a region passes only small packets, as after a change of MTU, larger atomic and HTTP appends that must cross it time out. `status` names no problem.
-
-**How to avoid it.** Give a region's links one MTU. Meanwhile, stop one of the two nodes.
+2027-01-09. Severity: medium. Status: fixed.
 
 **How it showed.** An independent test of [BUG-3580](bug-3580-a-cut-of-one-channel-began-no-detour.md)'s fix stalled each connection between two heads at its first read of over 1,400 bytes. Release 0.5.0 fails likewise.
 
-**Cause, from reading.** Each new connection is greeted and acknowledged before it stalls. Nodes (`peer/dial.rs`) and clients (`connection.rs`) both take that for proof of the link.
+**Cause.** Each new connection is greeted and acknowledged before it stalls. Nodes (`peer/dial.rs`) and clients (`connection.rs`) both take that for proof of the link.
 
-**Remedy.** Not tried. Stalls that recur could count as a cut, but an overloaded node causes those too. A padded probe on each new connection would tell them apart, and would also show the heal.
+**Fix.** A connection that replaces another must first carry 10,000 bytes in one write, which fills even a jumbo frame. Between nodes of a region, probes pad the link's header.
+A client whose last connection fell silent, or that has a detour, has the node echo that much. Such a link then fails at once, as a cut one does, and the detours begin and end as usual.
+Counting repeated stalls was the other choice, but an overloaded node causes those too.
 
-**Test.** Its script in [testing/reproductions](../testing/reproductions/list.txt), which is expected to fail.
+**Cost.** 10 kB for each such connection, and for a client one more round trip.
+
+**Tests.** `a_client_whose_link_drops_large_packets_appends_by_a_detour`, `status_names_a_link_that_drops_large_packets_until_it_is_mended`, and its script in [testing/reproductions](../testing/reproductions/list.txt). All use a proxy, and none a real MTU.

@@ -24,11 +24,11 @@ use sennit_transport::{Resolver, Socket, StripedStream};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES, PREFIX_BYTES, Prefix};
 use sennit_wire::{
     BASE_VERSION, Caller, Cluster, Description, Greeting, Hello, JoinTicket, Malformed, NodeId, NodeInfo,
-    Origin, Outage, Rejection, Response, TlsFault, VersionRange, Wire,
+    Origin, Outage, PATH_TEST_BYTES, Rejection, Response, TlsFault, VersionRange, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use crate::machine::Received;
@@ -85,11 +85,13 @@ pub struct Way {
     pub node: NodeInfo,
     /// The node that carries the connection, if that takes a [`detour`].
     pub relay: Option<NodeInfo>,
+    /// A connection has stalled on it. It may drop only large packets, so a greeting does not prove it.
+    pub is_suspect: bool,
 }
 
 impl Way {
-    fn direct(node: &NodeInfo) -> Self {
-        Self { node: node.clone(), relay: None }
+    fn direct(node: &NodeInfo, is_suspect: bool) -> Self {
+        Self { node: node.clone(), relay: None, is_suspect }
     }
 }
 
@@ -124,11 +126,11 @@ pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
 pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, mut node: NodeInfo) {
     let (mut wait, mut dial_at, mut rejected_since) = (FIRST_REDIAL, None, None);
     let find_detour = |node| Box::pin(detour::find(&shared, &dialer, node));
-    let mut detour = find_detour(node.id);
+    let (mut detour, mut is_suspect) = (find_detour(node.id), false);
     loop {
         let direct = async {
             OptionFuture::from(dial_at.map(sleep_until)).await;
-            open_directly(&shared, &dialer, &mut node).await
+            open_directly(&shared, &dialer, &mut node, is_suspect).await
         };
         let opened = tokio::select! {
             biased;
@@ -149,6 +151,9 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, mut node: NodeIn
         };
         tracing::debug!(node = node.name, %failure, "no connection");
         let was_connected = was_accepted(&shared, node.id);
+        if was_connected {
+            is_suspect = matches!(failure, ConnectionFailure::Silent);
+        }
         let rejection = failure.rejection().filter(|it| *it != Outage::Rejected(Rejection::Crowded));
         rejected_since =
             rejection.map(|_| rejected_since.filter(|_| !was_connected).unwrap_or_else(Instant::now));
@@ -178,8 +183,9 @@ pub async fn open_directly(
     shared: &Shared,
     dialer: &Dialer,
     node: &mut NodeInfo,
+    is_suspect: bool,
 ) -> Result<Greeted, ConnectionFailure> {
-    let failure = match dialer.open(Way::direct(node)).await {
+    let failure = match dialer.open(Way::direct(node, is_suspect)).await {
         Err(failure) if !failure.is_from_callee() => failure,
         answered => return answered,
     };
@@ -187,7 +193,7 @@ pub async fn open_directly(
     if (dialer.address_of(&announced), &announced.name) == (dialer.address_of(node), &node.name) {
         return Err(failure);
     }
-    let greeted = dialer.open(Way::direct(&announced)).await?;
+    let greeted = dialer.open(Way::direct(&announced, is_suspect)).await?;
     *node = announced;
     Ok(greeted)
 }
@@ -205,18 +211,21 @@ impl Dialer {
     pub async fn open(&self, way: Way) -> Result<Greeted, ConnectionFailure> {
         let mut socket = self.call(&way).await?;
         let token = self.token.clone();
-        let caller = match &self.cluster.regions[..] {
-            [_] => Caller::Client { token },
-            regions => {
-                Caller::ClientOfRegions { token, regions: regions.iter().map(|it| it.name.clone()).collect() }
-            }
+        let regions = Vec::from_iter(self.cluster.regions.iter().map(|it| it.name.clone()));
+        let caller = match regions.len() {
+            _ if way.is_suspect => Caller::TestingClient { token, regions },
+            1 => Caller::Client { token },
+            _ => Caller::ClientOfRegions { token, regions },
         };
         let hello = self.hello(way.node.id, caller);
         let version = await_welcome(&mut socket, hello).await?;
+        if way.is_suspect {
+            timeout(SILENCE, test_path(&mut socket)).await.or(Err(ConnectionFailure::Silent))??;
+        }
         Ok(Greeted { way, socket, version })
     }
 
-    async fn call(&self, Way { node, relay }: &Way) -> Result<Socket, ConnectionFailure> {
+    async fn call(&self, Way { node, relay, .. }: &Way) -> Result<Socket, ConnectionFailure> {
         let first = relay.as_ref().unwrap_or(node);
         let mut socket = dial(&self.resolver, self.address_of(first), &first.name, self.tls.as_ref()).await?;
         if relay.is_none() {
@@ -319,6 +328,13 @@ async fn await_welcome(socket: &mut Socket, hello: Hello) -> Result<u32, Connect
         Greeting::Welcome(version) if VersionRange::CLIENT.contains(version) => Ok(version),
         _ => Err(Malformed("it chose no protocol version that was offered").into()),
     }
+}
+
+async fn test_path(socket: &mut Socket) -> io::Result<()> {
+    let mut padding = vec![0; PATH_TEST_BYTES];
+    socket.write_all(&padding).await?;
+    socket.flush().await?;
+    socket.read_exact(&mut padding).await.map(drop)
 }
 
 async fn converse(
@@ -489,11 +505,24 @@ async fn receive(
         state.machine.advance(now);
     });
     let (mut responses, mut decoder) = (Vec::new(), ResponseDecoder { version, unfinished: BTreeMap::new() });
+    // Once the node has said that it hears nothing, only an answer to a ping shows that the link works.
+    let mut pong_deadline = None;
     loop {
-        responses.extend(decoder.decode(input.next(MAX_FRAME_BYTES).await?)?.map(Received::from));
+        let message = match pong_deadline {
+            None => input.next(MAX_FRAME_BYTES).await?,
+            Some(at) => {
+                timeout_at(at, input.next(MAX_FRAME_BYTES)).await.or(Err(ConnectionFailure::Silent))??
+            }
+        };
+        responses.extend(decoder.decode(message)?.map(Received::from));
         while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
             responses.extend(decoder.decode(message)?.map(Received::from));
         }
+        pong_deadline = responses.iter().fold(pong_deadline, |deadline, it| match it.response {
+            Response::Unheard => deadline.or_else(|| Some(Instant::now() + SILENCE)),
+            Response::Pong { .. } | Response::Challenge(_) => None,
+            _ => deadline,
+        });
         let may_name_nodes = responses.iter().any(|it| matches!(it.response, Response::Routes(_)));
         let connecting = shared.with(|state, now| {
             responses.drain(..).for_each(|response| state.machine.handle_response(now, node, response));

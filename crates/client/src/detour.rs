@@ -46,7 +46,11 @@ fn ways_to(shared: &Shared, node: NodeId) -> Vec<Way> {
         return Vec::new();
     }
     let relays = routes.nodes.iter().filter(|relay| machine.has_connection(relay.id));
-    let way = |relay: &NodeInfo| Way { node: machine.node(node).clone(), relay: Some(relay.clone()) };
+    let way = |relay: &NodeInfo| Way {
+        node: machine.node(node).clone(),
+        relay: Some(relay.clone()),
+        is_suspect: false,
+    };
     fastrand::choose_multiple(relays, RELAYS_PER_SEARCH).into_iter().map(way).collect()
 }
 
@@ -54,7 +58,7 @@ fn ways_to(shared: &Shared, node: NodeId) -> Vec<Way> {
 pub async fn await_heal(shared: &Shared, dialer: &Dialer, node: &mut NodeInfo) {
     loop {
         sleep(RETURN_INTERVAL).await;
-        if open_directly(shared, dialer, node).await.is_ok() {
+        if open_directly(shared, dialer, node, true).await.is_ok() {
             return;
         }
     }

@@ -12,11 +12,16 @@ struct Peer(TcpStream, BytesMut);
 impl Peer {
     async fn accept(listener: &TcpListener, greeting: Greeting) -> Self {
         let mut peer = Self(listener.accept().await.unwrap().0, BytesMut::new());
-        assert_eq!(
-            peer.hear::<Hello>().await.unwrap().caller,
-            Caller::Client { token: Some("secret".into()) }
-        );
+        let (token, echoed_bytes) = match peer.hear::<Hello>().await.unwrap().caller {
+            Caller::Client { token } => (token, 0),
+            Caller::TestingClient { token, .. } => (token, PATH_TEST_BYTES),
+            caller => panic!("{caller:?} is no client"),
+        };
+        assert_eq!(token.as_deref(), Some("secret"));
         peer.say(greeting).await;
+        let mut padding = vec![0; echoed_bytes];
+        peer.0.read_exact(&mut padding).await.unwrap();
+        peer.0.write_all(&padding).await.unwrap();
         peer
     }
 
@@ -82,6 +87,23 @@ async fn listen() -> (TcpListener, ClientOptions) {
         regions,
     };
     (listener, ClientOptions::new(cluster).token("secret"))
+}
+
+/// BUG-3588.
+#[tokio::test]
+async fn a_connection_that_is_cut_one_way_is_given_up_though_news_still_comes() {
+    let (listener, options) = listen().await;
+    let (_client, mut peer) = tokio::join!(Client::connect(options), Peer::welcome(&listener));
+    let mut framer = Framer::default();
+    framer.push_at(CLIENT_VERSION, &Response::Unheard).unwrap();
+    let news = framer.drain().collect::<Vec<_>>().concat();
+    for _ in 0..300 {
+        if peer.0.write_all(&news).await.is_err() {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    panic!("the client kept the connection");
 }
 
 #[tokio::test]

@@ -39,6 +39,8 @@ pub const TOKENS_RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A client that takes nothing for this long is closed.
 pub const CLIENT_STUCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client pings every second. One that is sent anything after this much silence is also told of the silence.
+pub const CLIENT_UNHEARD_DELAY: Duration = Duration::from_millis(1500);
 /// A connection times an append at most this often.
 pub const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use sennit_wire::frame::{PREFIX_BYTES, Prefix};
 use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection, VersionRange};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::error::Elapsed;
 
 use crate::{Socket, StripedStream};
@@ -77,6 +77,14 @@ impl<S: AsyncRead + Unpin> Connection<S> {
 }
 
 impl Connection<Socket> {
+    /// Reads so many bytes, and sends them back in one write.
+    pub async fn echo(self, count: usize) -> io::Result<Self> {
+        let (mut socket, mut bytes) = (self.into_socket(), vec![0; count]);
+        socket.read_exact(&mut bytes).await?;
+        socket.write_all(&bytes).await?;
+        socket.flush().await.map(|()| Self::new(socket))
+    }
+
     /// Waits for the other side to close. Closing first, with its bytes unread, would reset the
     /// connection, and it might never see what it was last told.
     pub async fn await_close(mut self: &Self) -> io::Result<()> {

@@ -9,6 +9,9 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// The most that a node reads from a caller whom it has not yet accepted.
 pub const MAX_HELLO_BYTES: usize = 4096;
 
+/// One write of this many bytes fills a packet, even a jumbo frame. So it does not cross a link that drops large packets.
+pub const PATH_TEST_BYTES: usize = 10_000;
+
 /// Sent by the caller. A node need not wait for the answer before sending more, since its messages carry their version.
 ///
 /// The versions come first and always will, so that they can be read when the rest cannot.
@@ -48,6 +51,9 @@ pub enum Caller {
     /// [`Self::Client`], if its cluster file has several regions. It names them in that order, for the node to check.
     #[wire(tag = 7)]
     ClientOfRegions { token: Option<String>, regions: Vec<String> },
+    /// [`Self::ClientOfRegions`], if its last connection stalled. After the welcome it sends [`PATH_TEST_BYTES`], and gets them back.
+    #[wire(tag = 8)]
+    TestingClient { token: Option<String>, regions: Vec<String> },
 }
 
 /// 128 random bits that name a stream at its callee, and that only its caller was told.

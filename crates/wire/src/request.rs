@@ -314,6 +314,8 @@ pub enum Response {
         id: u64,
         coordinator: Lane,
     },
+    /// The node has been listening, and has missed a ping. Unless the client was paused, its link is cut in one direction.
+    Unheard,
 }
 
 impl Response {

@@ -215,7 +215,7 @@ impl ClientCore {
                 self.appends.back_off(now, lane, view);
                 self.calls.back_off(now, lane, view);
             }
-            Response::Retry { .. } | Response::PagePart { .. } => {}
+            Response::Retry { .. } | Response::PagePart { .. } | Response::Unheard => {}
             Response::RunOffset { lane, id, offset } => self.appends.handle_run_offset(lane, id, offset),
             Response::TopicNews { deleted_shards, fence } => {
                 view.topics.hear_of_deletions(deleted_shards);

@@ -14,7 +14,8 @@ use sennit_transport::Socket;
 use sennit_transport::connection::{Connection, ConnectionError};
 use sennit_transport::outbox::send_one;
 use sennit_wire::{
-    BootId, Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
+    BootId, Caller, Cluster, Description, Greeting, Hello, NodeId, PATH_TEST_BYTES, Rejection, VersionRange,
+    Wire, take_number,
 };
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -133,6 +134,7 @@ impl Acceptor {
             Ok(negotiated) => negotiated,
             Err((rejection, reason)) => return reject(&connection, rejection).await.and(Err(reason)),
         };
+        let tests_path = matches!(hello.caller, Caller::TestingClient { .. });
         let identity = match self.authenticate(hello, &connection, host).await {
             Ok(Verdict::Serve(identity)) => identity,
             Ok(Verdict::Answer(greeting)) => {
@@ -143,6 +145,7 @@ impl Acceptor {
             Err(rejection) => return reject(&connection, rejection).await.and(Err(rejection.into())),
         };
         send_one(&connection, &Greeting::Welcome(version)).await?;
+        let connection = if tests_path { connection.echo(PATH_TEST_BYTES).await? } else { connection };
         let io_threads = &self.shared.io_threads;
         match identity {
             Identity::Client { authorization, holder, eviction, permit } => {
@@ -225,10 +228,15 @@ impl Acceptor {
         };
         let take_permit = || self.peer_permits.clone().try_acquire_owned().map_err(|_| Rejection::Crowded);
         match hello.caller {
-            Caller::ClientOfRegions { ref token, ref regions } if shared.cluster.has_other_order(regions) => {
+            Caller::ClientOfRegions { ref token, ref regions }
+            | Caller::TestingClient { ref token, ref regions }
+                if shared.cluster.has_other_order(regions) =>
+            {
                 authorize(token).and(Err(Rejection::OtherLayout))
             }
-            Caller::Client { ref token } | Caller::ClientOfRegions { ref token, .. } => {
+            Caller::Client { ref token }
+            | Caller::ClientOfRegions { ref token, .. }
+            | Caller::TestingClient { ref token, .. } => {
                 let authorization = authorize(token)?;
                 check_callee()?;
                 if hello.layout.origin != shared.origin {

@@ -27,7 +27,7 @@ use sennit_wire::{
 };
 use smallvec::{SmallVec, smallvec};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use super::worker::Worker;
@@ -36,7 +36,7 @@ use crate::security::authorization::Permissions;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
 use crate::shared::io_threads::AcceptedClient;
-use crate::timeouts::CLIENT_STUCK_TIMEOUT;
+use crate::timeouts::{CLIENT_STUCK_TIMEOUT, CLIENT_UNHEARD_DELAY};
 
 /// Room in a frame for all that surrounds the entries.
 const FRAME_SLACK_BYTES: usize = 64 << 10;
@@ -104,6 +104,8 @@ struct ClientConnection {
     byte_limit: ByteLimit,
     principal_byte_limit: ByteLimit,
     owed_bytes: Cell<usize>,
+    /// Since when the node has been waiting for its next bytes. None while the node holds it back.
+    listening_since: Cell<Option<Instant>>,
     latency_samples: RefCell<LatencySamples>,
 }
 
@@ -134,6 +136,7 @@ impl Clients {
             principal_byte_limit: self.worker.shared.inbox.limit_of(holder.principal),
             holder,
             owed_bytes: Cell::new(0),
+            listening_since: Cell::new(None),
             latency_samples: RefCell::default(),
         });
         self.open.borrow_mut().insert(id, client.clone());
@@ -144,11 +147,16 @@ impl Clients {
         });
     }
 
-    pub fn respond(&self, to: ConnectionId, responses: Vec<Response>) {
+    pub fn respond(&self, to: ConnectionId, mut responses: Vec<Response>) {
         let open = self.open.borrow();
         let Some(client) = open.get(&to) else { return };
         if client.outbox.bytes() == 0 {
             self.answered.borrow_mut().push(client.clone());
+        }
+        // The client would take these responses to show that the link works.
+        if client.listening_since.get().is_some_and(|since| since.elapsed() >= CLIENT_UNHEARD_DELAY) {
+            client.listening_since.set(Some(Instant::now()));
+            responses.push(Response::Unheard);
         }
         let mut pages = Vec::new();
         let answers = responses.into_iter().filter_map(|mut response| {
@@ -272,8 +280,10 @@ impl Clients {
             let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
             let read_bytes = poll_fn(|cx| {
                 if client.outbox.bytes() > UNSENT_BYTES {
+                    client.listening_since.set(None);
                     return Poll::Pending;
                 }
+                client.listening_since.set(client.listening_since.get().or_else(|| Some(Instant::now())));
                 // What is read in a turn stays in memory until there are permits for it, so turns are short while
                 // permits are scarce.
                 let is_crowded = shared.inbox.is_crowded() || shared.partial_requests.is_exhausted();
@@ -284,6 +294,7 @@ impl Clients {
                 })
             })
             .await?;
+            client.listening_since.set(None);
             let has_finished_one = !messages.is_empty();
             for message in messages {
                 self.handle_request(client, message).await?;

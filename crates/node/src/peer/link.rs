@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use sennit_protocol::{Channel, Input, LinkEvent, NODE_CREDIT_BYTES, PeerMessage};
 use sennit_transport::connection::Connection;
 use sennit_transport::outbox::{Frame, Outbox, size};
-use sennit_wire::NodeId;
+use sennit_wire::{NodeId, PATH_TEST_BYTES};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -263,10 +263,23 @@ impl Link {
         let opening =
             LinkHeader { channel: self.channel, boot_id: self.worker.shared.boot_id, serial: state.openings };
         active.outbox.push(self.worker.frame(&opening));
+        if state.openings > 1 {
+            self.test_path(&active);
+        }
         state.active = Some(active.clone());
         drop(state);
         self.dispatch();
         active
+    }
+
+    /// Fills the header's packet with probes. If the last connection stalled because the link drops large packets, this
+    /// one then gets no ack, and the link counts as cut.
+    fn test_path(&self, active: &LinkConnection) {
+        let shared = &self.worker.shared;
+        if shared.directory.find(self.to).is_some_and(|(origin, _)| origin == shared.origin) {
+            let probe = self.worker.frame(&LinkProbe).concat();
+            active.push(Frame::from_iter([probe.repeat(PATH_TEST_BYTES.div_ceil(probe.len())).into()]));
+        }
     }
 }
 

@@ -129,7 +129,7 @@ impl Raw {
     pub async fn answer(&mut self) -> Option<Response> {
         loop {
             match self.receive().await? {
-                Response::Routes(_) | Response::Pong { .. } => {}
+                Response::Routes(_) | Response::Pong { .. } | Response::Unheard => {}
                 answer => return Some(answer),
             }
         }
