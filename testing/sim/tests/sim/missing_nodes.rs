@@ -116,6 +116,8 @@ fn read_behind_a_stopped_coordinator() -> (Lane, Result<(), ReadError>) {
         report.replicas.iter().any(|it| !it.reservations.is_empty())
     });
     stopped.into_iter().for_each(|node| world.crash(node));
+    // The reservation holds readers only once it is committed.
+    world.run_for(Duration::from_millis(50));
     let session = world.new_session(EAST);
     let reader = world.read(session, &[shard], Start::Beginning, Until::End);
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
