@@ -18,7 +18,21 @@ That holder must be a member, unless most of the region is running. After a paus
 
 **Cost.** A lane cannot be read while its only running holder has restarted or woken. After any such pause, reads wait for a round trip.
 
-**Why the rest has no fix.** The promises say that a region which has lost its majority can still be read. A node that is cut off sees just what the last survivor of a power cut sees, so it must do the same.
-A trim could wait for it, but then one dead node would stop all trims. Likewise two stale nodes see just what they would if the third had died before any trim.
+**Why the rest has no fix.** Take a lane on nodes a, b and c, and a new client that reaches only a. These two runs give a and the client the same inputs:
+
+1. The machines of b and c lose power. The promises say that a still serves what it knows to be committed.
+2. Node a is cut off. The others replace it, and acknowledge a trim.
+
+So a serves the same in both, unless the trim of the second is never acknowledged. But b and c cannot tell that run from a third, in which a is dead, and there a full region must take trims to go on.
+One of three things has to give, whatever the design:
+
+| Choice | What it gives up |
+|---|---|
+| A lease: a stops serving a second after it last heard a member | A sole survivor's history cannot be read, though it is the only copy. |
+| A trim waits for every holder | One dead node stops trims and deletions, until an operator forgets it. |
+| The present one | A read that does not ask for the end can be out of date. It gets true entries in their true order. |
+
+A refused connection does not tell the runs apart, since firewalls refuse too. Nor does it help that a saw the others die, as in the open script: they may have trimmed during the cut.
+Two stale nodes are the same case, with the pair in the place of a. To need all three would stop reads whenever one stays down after a power cut.
 
 **Test.** Three scripts in `stale_nodes.rs`, and mutant 3304. `open_bug_a_node_that_is_cut_off_gives_no_trimmed_entry` shows what is left.

@@ -17,4 +17,11 @@ A name's owner could not learn that a number was not committed, and a deleted to
 
 **What is left.** An independent test of the fix found that survivors which are in touch only through another node never agreed. They now do. It also found that 0.5.0's maps record no agreement, and an upgrade begins with a split. Taking each of their retired regions as written off would be wrong for one that was retired in a split.
 
+**Why the upgraded region cannot work it out.** These two histories leave the same on east's disks, since 0.5.0 stored neither the agreement nor the time of a retirement:
+
+1. Far dies, and east retires it. East creates a topic, which central logs.
+2. Far is cut off, and creates that topic with more shards. East creates its own, which central logs. East is then cut off and retires far, while far reaches central.
+
+In the second, to call the topic settled is a wrong answer. Only central can tell them apart, and the two releases share no protocol. So east waits, as 0.5.0 does in any split.
+
 **Tests.** `survivors_that_are_in_touch_through_a_third_stop_waiting_for_it_too`, and `a_split_does_not_make_a_region_wait_again_for_one_that_was_retired`, with mutant 3633.
