@@ -1,12 +1,6 @@
 # BUG-3600: a wrong clock was shown as lag, or hid it
 
-2027-01-09. Severity: medium. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** If a region's clocks were fast, and all of a lane's nodes restart before the true time has caught up, `status` counts that lane's lag only from the restart. It can be healthy for 5 s despite a backlog.
-
-**How to avoid it.** Look at the count of entries beside the lag.
+2027-01-09. Severity: medium. Status: fixed.
 
 **How it showed.** An audit saw that one node whose clock is minutes ahead makes `status` unhealthy while anything is written. `sennit_lag_seconds` rose likewise.
 An independent test of shipping found the opposite: after clocks were four minutes fast for a moment, `status` showed no lag for entries that were 20 s late.
@@ -18,6 +12,9 @@ Entries that an earlier head dated can still seem older, by the difference betwe
 
 **A failed try.** The steady clock was first the monotonic one. Three seeds of 100 then showed its leaps as lag. It now counts only what both clocks have seen.
 
-**What is left.** An independent test of the fix restarted the region. The steady clock's ages are only in memory.
+**The second fix.** An independent test of the first restarted the region, and the steady clock's ages are only in memory. Storing them would not do, since no trusted clock says how long the nodes were down.
+So each replica reports which entries are older than its own membership. If another region lacks one that no running replica has timed, `status` is not healthy, and says that it was written before a restart.
 
-**Tests.** `a_wrong_clock_is_not_lag`, which failed without the fix, and `clocks_that_were_fast_hide_no_lag`, with mutant 3600.
+**Cost.** After a power cut, `status` waits for the whole of the old backlog. Until then `lag_ms` and the metric are the greater of the dated age and the time since the restart.
+
+**Tests.** `a_wrong_clock_is_not_lag`, `clocks_that_were_fast_hide_no_lag` with mutant 3600, and `a_restart_after_a_fast_clock_hides_no_backlog`.

@@ -1,12 +1,6 @@
 # BUG-3601: a client's cluster file could swap two other regions
 
-2027-01-09. Severity: high. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** If `add-node` puts a new region in a cluster file that lacks the latest one, it takes that one's place. Commands that name it then act on the other, and `retire --accept-loss` can retire that one while it is down.
-
-**How to avoid it.** Add regions only to the newest cluster file.
+2027-01-09. Severity: high. Status: fixed.
 
 **How it showed.** A review saw that such a client shows each of the two regions under the other's name. A command that names one would act on the other.
 
@@ -16,6 +10,11 @@
 
 **A failed try.** The node first listed its regions in its routes, for the client to check. But orders do not wait for routes. In an independent test of that fix, `retire far --accept-loss` retired the healthy region for good.
 
-**What is left.** A name that the node does not know passes, since a region may be renamed. Comparing names place by place broke that, and was undone.
+**The second fix.** The handshake passes a name that the node does not know, since a region may be renamed. Comparing names there broke that, and was undone.
+But `add-node` on a stale file puts such a name in another region's place, and `retire --accept-loss` then retired that one.
 
-**Test.** `a_cluster_file_that_swaps_two_other_regions_is_refused`, which failed without the fix.
+Each node's report now has its own names for the regions. `retire` is the only order that names another region by its place, and it refuses unless every node that answers agrees on that name. `status` warns of any that differs.
+
+**Cost.** A region cannot be retired in the middle of its renaming. A reader still labels entries with its own file's names.
+
+**Test.** `a_cluster_file_that_swaps_two_other_regions_is_refused`, and `adoptions/a_file_with_another_region_in_a_place_retires_it.py`.

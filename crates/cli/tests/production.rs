@@ -221,9 +221,15 @@ fn a_cluster_file_that_swaps_two_other_regions_is_refused() {
     let status = site.run(&site.admin, "status");
     assert!(!String::from_utf8_lossy(&status.stdout).contains("retired"), "{status:?}");
 
-    cluster.regions.remove(1);
+    let far = cluster.regions.remove(1);
     site.write("older.toml", &cluster.to_toml());
     site.succeed(&site.admin, "read --shard 0 --cluster older.toml");
+
+    cluster.regions[1].name = "north".into();
+    cluster.regions.push(far);
+    site.write("forked.toml", &cluster.to_toml());
+    let output = site.run(&site.admin, "admin retire north --accept-loss --yes --cluster forked.toml");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("some node's has central"), "{output:?}");
 }
 
 /// BUG-3603. `dev` keeps that file until it has given the region its settings.

@@ -812,6 +812,10 @@ impl StateError {
 pub enum RetireError {
     #[error("the cluster has a region that this cluster file lacks, or that no client was given for")]
     RegionMissing,
+    #[error(
+        "where this cluster file has {region}, some node's has {name}; use the nodes' file, and finish any renaming first"
+    )]
+    OtherName { region: String, name: String },
     #[error("{region} is the only region that is neither retired nor being retired")]
     LastRegion { region: String },
     #[error("no node of {region} answers that has the region's data")]

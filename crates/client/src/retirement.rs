@@ -109,6 +109,11 @@ impl Retirement {
         }
         let survey = Survey::new(&self.cluster, self.region, reports);
         let region = region_name(&self.cluster, self.region);
+        // An order names a region by its place, and a stale file can have another region there.
+        let views = reports.iter().flatten().flat_map(|it| &it.regions).filter(|it| it.origin == self.region);
+        if let Some(name) = views.filter_map(|it| it.other_name(&self.cluster)).min() {
+            return Err(RetireError::OtherName { region, name: name.into() });
+        }
         let finish = |outcome| Ok(Step::Retire { survivors: survey.survivors.clone(), outcome });
         if !survey.has_successor() && (self.loss == Loss::Refuse || survey.survivors.is_empty()) {
             return Err(RetireError::LastRegion { region });

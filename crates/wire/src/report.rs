@@ -225,6 +225,9 @@ pub struct ReplicaReport {
     pub trimmed: Vec<(Origin, StreamState)>,
     /// The local entries that some other region is not known to have admitted, oldest first.
     pub unshipped: Vec<UnshippedReport>,
+    /// The entries through this epoch were written before this process joined the lane, so only their dates give their age.
+    #[wire(since = 7)]
+    pub untimed_through: Epoch,
     /// At the head, in a region that is being retired: the epoch of the lane's last append, once it can have no other.
     pub final_epoch: Option<Epoch>,
 }
@@ -267,6 +270,9 @@ pub struct CopyReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct RegionReport {
     pub origin: Origin,
+    /// What this node's cluster file calls it.
+    #[wire(since = 7)]
+    pub name: Option<String>,
     pub reachable: bool,
     /// The newest of our epochs that it is known to have admitted.
     pub admitted: Epoch,
@@ -281,6 +287,14 @@ pub struct RegionReport {
     pub has_no_path: bool,
     /// How long ago this node last heard from it, directly or not. None if it has not since it started.
     pub silent_ms: Option<u64>,
+}
+
+impl RegionReport {
+    /// The node's name for the region, if that cluster file has another name in its place.
+    pub fn other_name(&self, cluster: &crate::Cluster) -> Option<&str> {
+        let listed = &cluster.region(self.origin)?.name;
+        self.name.as_deref().filter(|name| name != listed)
+    }
 }
 
 /// The region's history, by this node's range map. A range is consecutive records that the same nodes hold.

@@ -26,6 +26,9 @@ pub struct Lag {
     pub reachable: bool,
     /// What is holding it back, if anything is.
     pub cause: Option<String>,
+    /// Some missing entry is older than all of its lane's processes. A clock that was fast may have dated it.
+    #[serde(skip)]
+    pub(super) is_untimed: bool,
 }
 
 /// One lane's share of the lag.
@@ -35,6 +38,7 @@ struct LaneLag {
     entries: u64,
     caught_up: bool,
     source: Option<Origin>,
+    is_untimed: bool,
 }
 
 impl LaneLag {
@@ -55,7 +59,7 @@ impl LaneLag {
             originals().map(|replica| replica.tip).chain(known_to()).max_by_key(by_index).unwrap_or_default();
         let source = copies().filter_map(|copy| copy.source).find(|source| *source != to.origin);
         if written.newest_entry <= admitted {
-            return Self { lane, lag_ms: 0, entries: 0, caught_up: true, source };
+            return Self { lane, lag_ms: 0, entries: 0, caught_up: true, source, is_untimed: false };
         }
         let oldest =
             originals().filter_map(|replica| replica.oldest_after(admitted)).max_by_key(|it| it.age_ms);
@@ -68,7 +72,10 @@ impl LaneLag {
         // An epoch is admitted only once every replica has it, so the slowest is the one that counts.
         let copied = copies().map(|copy| copy.tip.entries).min().unwrap_or_default();
         let entries = written.entries.saturating_sub(copied.max(oldest.map_or(0, |it| it.entries_before)));
-        Self { lane, lag_ms: oldest.map_or_else(min_ms, |it| it.age_ms), entries, caught_up: false, source }
+        let mut holders = originals().filter(|replica| replica.oldest_after(admitted).is_some());
+        let is_untimed = oldest.is_some() && holders.all(|replica| replica.untimed_through > admitted);
+        let lag_ms = oldest.map_or_else(min_ms, |it| it.age_ms);
+        Self { lane, lag_ms, entries, caught_up: false, source, is_untimed }
     }
 }
 
@@ -95,6 +102,7 @@ impl Lag {
             caught_up: lanes.iter().all(|lane| lane.caught_up),
             reachable: !is_impostor && to.views_of(origin).any(|view| view.reachable),
             cause: None,
+            is_untimed: lanes.iter().any(|lane| lane.is_untimed),
         };
         // Regions that have all lost the origin still pull from each other, but nothing new comes of it.
         let reaches = |relay: &RegionReports| relay.views_of(origin).any(|view| view.reachable);

@@ -17,7 +17,7 @@ pub use self::lag::Lag;
 use self::region::RegionReports;
 pub use self::settings::SettingsStatus;
 use crate::json::TopicJson;
-use crate::machine::GatherReports;
+use crate::machine::{GatherReports, region_name};
 use crate::{Client, GroupError, GroupStatus};
 
 /// Status must not wait long for a catalogue whose lane is not serving.
@@ -316,6 +316,11 @@ impl Status {
         for region in &regions {
             region.describe(is_retired(region.origin), &mut status);
         }
+        let views = regions.iter().flat_map(RegionReports::reports).flat_map(|it| &it.regions);
+        let renamed = BTreeMap::from_iter(views.filter_map(|it| Some((it.origin, it.other_name(cluster)?))));
+        status.warnings.extend(renamed.into_iter().map(|(origin, name)| {
+            format!("where this cluster file has {}, some node's has {name}", region_name(cluster, origin))
+        }));
         for to in regions.iter().filter(|region| !is_retired(region.origin)) {
             for from in cluster.origins().filter(|origin| *origin != to.origin) {
                 let lag = Lag::between(from, to, &regions);
@@ -325,6 +330,8 @@ impl Status {
                 } else if Duration::from_millis(lag.lag_ms) > Self::MAX_HEALTHY_LAG && !is_retired(from) {
                     let Lag { from, to, lag_ms, .. } = &lag;
                     status.problems.push(format!("{to}{LAGGING}{from} wrote {} s ago", lag_ms / 1000));
+                } else if lag.is_untimed && !is_retired(from) {
+                    status.problems.push(format!("{}{LAGGING}{} wrote before a restart", lag.to, lag.from));
                 }
                 let cut_off = to.cut_off_from(from).join(" and ");
                 if lag.reachable && !cut_off.is_empty() && !is_retired(from) {

@@ -455,6 +455,7 @@ impl RemoteRegions {
             |origin| ctx.known.regions.regions.get(&origin).and_then(|it| it.heard.max(it.relayed));
         let report = |origin| RegionReport {
             origin,
+            name: ctx.setup.cluster.region(origin).map(|it| it.name.clone()),
             silent_ms: heard_at(origin).map(|at| (ctx.now - at).as_millis() as u64),
             reachable: ctx.known.regions.is_reachable(ctx.now, origin),
             admitted: Self::known_admitted(ctx, origin)[ctx.setup.origin],

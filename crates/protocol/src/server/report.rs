@@ -132,6 +132,7 @@ impl Server {
             damaged: losses(replica.log().lane),
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
             unshipped: replica.log().unshipped(ctx, admitted_by_all),
+            untimed_through: replica.log().untimed_through(ctx),
             ..replica.report(ctx)
         };
         Report {

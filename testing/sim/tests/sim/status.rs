@@ -87,6 +87,26 @@ fn clocks_that_were_fast_hide_no_lag() {
     assert_lag_ends(world);
 }
 
+/// BUG-3600. No clock can say how long the nodes were down.
+#[test]
+fn a_restart_after_a_fast_clock_hides_no_backlog() {
+    let mut world = World::healthy(Shape::plain(2));
+    let nodes = world.nodes_of(EAST);
+    nodes.iter().for_each(|node| world.jump_wall_clock(*node, 240_000));
+    world.drop_messages(|it| it.shipment().is_some());
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(10));
+    nodes.iter().for_each(|node| world.crash(*node));
+    nodes.iter().for_each(|node| world.jump_wall_clock(*node, -240_000));
+    nodes.iter().for_each(|node| world.start(*node));
+    for _ in 0..80 {
+        world.run_for(Duration::from_millis(100));
+        assert!(!world.status().healthy, "{}", world.status());
+    }
+    world.clear_filter();
+    assert_lag_ends(world);
+}
+
 #[test]
 fn on_a_quiet_lane_lag_is_the_age_of_the_one_missing_entry() {
     let mut world = watched(Shape::plain(2));

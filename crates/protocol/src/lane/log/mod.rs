@@ -59,6 +59,8 @@ pub(crate) struct Log {
     prefetch: Prefetch,
     /// When this process committed each entry, by its steady clock.
     commit_times: EntryTimes,
+    /// The newest epoch that had an entry when this process first committed a record as a member.
+    joined_after: Option<Epoch>,
 }
 
 impl Log {
@@ -81,6 +83,7 @@ impl Log {
             recent,
             prefetch,
             commit_times: EntryTimes::default(),
+            joined_after: None,
         };
         if let Some(RecoveredLane { state, records, orphans, commit_seen, attachments }) = recovered {
             (log.commit_seen, log.orphans) = (commit_seen, orphans);
@@ -237,6 +240,22 @@ impl Log {
         EntryTimes::oldest_of(&dated, &self.commit_times.report(admitted, ctx.clocks.steady_ms))
     }
 
+    /// As in [`sennit_wire::ReplicaReport`].
+    pub fn untimed_through(&self, ctx: &NodeContext) -> Epoch {
+        self.joined_after.unwrap_or(ctx.tip(self.lane).newest_entry)
+    }
+
+    fn time_commit(&mut self, ctx: &NodeContext, record: &StreamState) {
+        self.commit_times.record(&StreamState { wall_ms: ctx.clocks.steady_ms, ..*record });
+        if self.joined_after.is_none()
+            && let Some(placement) = ctx.map.placement(self.lane)
+            && placement.includes(ctx.setup.me)
+            && placement.generation() <= record.position.generation
+        {
+            self.joined_after = Some(record.newest_entry);
+        }
+    }
+
     /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.newest());
@@ -246,8 +265,7 @@ impl Log {
             assert_eq!(ctx.tip(lane).position, position, "R7: lane {lane}: its tip after a commit");
             self.state.apply_record(&record, &ctx.setup.tuning).expect("a head writes only valid changes");
             self.recent.push(&record);
-            self.commit_times
-                .record(&StreamState { wall_ms: ctx.clocks.steady_ms, ..*record.stream_state() });
+            self.time_commit(ctx, record.stream_state());
             self.apply_trims(ctx);
         }
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
