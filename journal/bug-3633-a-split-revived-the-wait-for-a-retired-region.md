@@ -24,4 +24,6 @@ A name's owner could not learn that a number was not committed, and a deleted to
 
 In the second, to call the topic settled is a wrong answer. Only central can tell them apart, and the two releases share no protocol. So east waits, as 0.5.0 does in any split.
 
+What is left is only a wait. On real processes in that state, a key's bookmark from 0.5.0 repeated none of 20 atomic entries.
+
 **Tests.** `survivors_that_are_in_touch_through_a_third_stop_waiting_for_it_too`, and `a_split_does_not_make_a_region_wait_again_for_one_that_was_retired`, with mutant 3633.
