@@ -9,6 +9,7 @@
 //! | Its node's identity, TLS and tokens | [`Host`] |
 //! | Connections, with a bound on those that have yet to authenticate | [`accept`] |
 //! | Bounds on what callers hold, shared fairly among tokens | [`Pool`] |
+//! | Its thread's time, shared likewise | [`take_turns`] |
 //! | To know which requests may have been given up | [`Stalls`] |
 //! | To withdraw the appends of a caller that has gone | [`Departure`] |
 //! | An SDK client for each token | [`Clients`] |
@@ -20,6 +21,7 @@ mod handshakes;
 mod host;
 mod pool;
 mod stalls;
+mod turns;
 
 pub use clients::Clients;
 pub use departure::Departure;
@@ -30,3 +32,4 @@ pub use pool::{Holder, Permit, Pool, PoolMetrics};
 pub use sennit::machine::CALLERS_PATIENCE;
 pub use sennit_transport::Socket;
 pub use stalls::{BACKLOG_TIME, Stalls};
+pub use turns::take_turns;

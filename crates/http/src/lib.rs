@@ -35,7 +35,7 @@ use axum::routing::{delete, get, post, put};
 use futures::future::{AbortHandle, Abortable};
 use hyper::service::{Service, service_fn};
 use hyper_util::service::TowerToHyperService;
-use sennit_gateway::{Clients, HandshakeSlot, Permit, Pool, Stalls, accept, file_limit};
+use sennit_gateway::{Clients, HandshakeSlot, Permit, Pool, Stalls, accept, file_limit, take_turns};
 use sennit_transport::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -185,7 +185,7 @@ async fn serve_connection(
     let (abort, eviction) = AbortHandle::new_pair();
     // A proxy may send several tokens' requests on one connection. It counts against the first.
     let permit = RefCell::new(None::<Permit>);
-    let (latest_token, pace) = (Cell::new(None), Arc::default());
+    let (latest_token, principal, pace) = (Cell::new(None), Cell::new(None), Arc::default());
     let service = service_fn(|mut request: Request<_>| {
         fields::join_repeated(request.headers_mut());
         let caller = HttpCaller::identify(&state, request.headers(), &abort, &pace).and_then(|caller| {
@@ -208,6 +208,7 @@ async fn serve_connection(
             Ok(caller)
         });
         latest_token.set(caller.as_ref().ok().map(|caller| caller.authorization().fingerprint));
+        principal.set(caller.as_ref().ok().map(|caller| caller.holder.principal));
         let is_stranger = caller.is_err() || permit.borrow().is_none();
         // A snapshot may be of any size. Each piece of it has a timeout of its own.
         let is_upload = request.method() == Method::PUT && request.uri().path().starts_with("/v1/snapshots/");
@@ -250,9 +251,10 @@ async fn serve_connection(
             }
         }
     };
+    let serving = take_turns(|| principal.get(), connection::run(socket, service, leaving));
     tokio::select! {
         biased;
-        _ = Abortable::new(connection::run(socket, service, leaving), eviction) => {}
+        _ = Abortable::new(serving, eviction) => {}
         () = revocation => {}
     }
 }
