@@ -47,8 +47,8 @@ impl Kept {
     /// Makes the file if it is missing, and keeps other commands from changing it until the result is dropped.
     fn lock(&self) -> anyhow::Result<Option<fs::File>> {
         let Some(path) = &self.0 else { return Ok(None) };
-        let locked = match fs::File::create_new(path) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        let locked = match fs::File::options().append(true).create(true).open(path) {
+            Err(error) if !path.exists() => Err(error),
             _ => files::lock(path),
         };
         locked.map(Some).with_context(|| format!("cannot write {}", path.display()))
