@@ -167,7 +167,9 @@ impl HttpCaller {
         let is_granted = |set: &ShardSet| match *set {
             ShardSet::One(shard) => granted.contains(shard),
             ShardSet::Key(key) => granted.contains_topic(key.topic),
-            ShardSet::Topic { id, .. } => granted.contains_topic(id),
+            ShardSet::Topic { id, shards, .. } => {
+                granted.contains_topic(id) || (0..shards).all(|number| granted.contains(id.shard(number)))
+            }
         };
         if !sets.iter().all(is_granted) {
             return Err(Refusal::Forbidden.into());

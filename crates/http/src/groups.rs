@@ -246,6 +246,9 @@ pub async fn join(
         if names.len() > MAX_GROUP_TOPICS {
             return Err(GroupError::BadTopics.into());
         }
+        if let Start::Bookmark(bookmark) = &start {
+            session.client().resolve_at(&parameters.topic, Some(bookmark)).await?;
+        }
         let topics =
             try_join_all(names.into_iter().map(|name| session.client().describe_topic(name))).await?;
         let host = parameters.host.unwrap_or_else(|| format!("{} (HTTP)", caller.state.host.me().name));

@@ -1080,7 +1080,7 @@ async fn a_request_that_went_by_a_names_earlier_topic_gets_no_final_answer() {
     success(port.append("topic=orders", "1")).await;
 }
 
-/// BUG-3042. The topic is created only after the read has asked for it, as if it were on its way from another region.
+/// BUG-3042 and 3817. The topic is created only after the read has asked for it, as if it were on its way from another region.
 #[tokio::test]
 async fn a_bookmark_gets_no_final_answer_before_its_topic_has_come() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
@@ -1093,7 +1093,26 @@ async fn a_bookmark_gets_no_final_answer_before_its_topic_has_come() {
         tokio::time::sleep(Duration::from_millis(200)).await;
         success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await
     };
-    let ((status, body), _) = tokio::join!(read("orders"), create);
-    assert!(status == 200 || body["retryable"] == true, "{body}");
+    let join =
+        port.request(Method::POST, &format!("/v1/groups/billing/members?topic=orders&start={bookmark}"));
+    let (page, member, _) = tokio::join!(read("orders"), answer(join), create);
+    for (status, body) in [page, member] {
+        assert!(status == 200 || body["retryable"] == true, "{body}");
+    }
     assert_eq!(read("others").await.0, 404);
+}
+
+/// BUG-3818.
+#[tokio::test]
+async fn a_grant_of_each_shard_of_a_topic_covers_its_name() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let tokens = [("all", "orders/0-3", 200), ("some", "orders/0-2", 403)]
+        .map(|(name, shards, status)| (fixture.add_token(name, shards, shards), status));
+    let fixture = fixture.started();
+    success(Port::ready(&fixture, "east-1").await.request(Method::PUT, "/v1/topics/orders?shards=4")).await;
+    for (token, status) in tokens {
+        let port = Port::of(&fixture, "east-1", &token);
+        assert_eq!(answer(port.append("topic=orders&key=ann", "order")).await.0, status);
+        assert_eq!(answer(port.get("/v1/read?topic=orders&key=ann")).await.0, status);
+    }
 }
