@@ -14,7 +14,7 @@ import pytest
 
 from clients import FRANZ, ClientFailed, Record
 from conftest import running
-from members import Member, commit, describe, poll_until
+from members import Member, commit, describe, poll_until, send
 from wire import Connection, one_topic, text
 
 OFFSET_COMMIT, HEARTBEAT, LEAVE_GROUP = 8, 12, 13
@@ -74,7 +74,7 @@ def record_of_members(group):
 def test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation(own_cluster):
     """BUG-3622."""
     cluster = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms")
-    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(2)
     commit(east, "other", topic, {0: 0})
     line = json.dumps({"data_base64": b64encode(record_of_members("mine")).decode()})
     cluster.run("append", "--shard", "_kafka.groups/7", "--input", "json", stdin=line)
@@ -94,9 +94,12 @@ def test_members_that_joined_under_the_last_release_keep_their_group_and_their_g
     assert (commit_as("old", 100), commit_as("expelled", 10)) == ([0], [ILLEGAL_GENERATION])
     assert broker.call(LEAVE_GROUP, 0, text("mine") + text("expelled")).take("h") == (0,)
     poll_until(lambda: [member.member_id for member in describe(far, "mine").members] == ["works-in-east"])
-    new = Member(east, topic, "mine")
+    new = Member(east, topic, "mine", **{"auto.offset.reset": "latest"})
     poll_until(lambda: heartbeat() == REBALANCE_IN_PROGRESS, new)
     assert "members-from-before-the-upgrade" not in [member.member_id for member in describe(east, "mine").members]
+    send(east, topic, [1], 2)
     assert not new.partitions and broker.call(LEAVE_GROUP, 0, text("mine") + text("old")).take("h") == (0,)
     poll_until(lambda: new.partitions, new)
+    poll_until(lambda: send(east, topic, [3], 2) or new.numbers, new)
+    assert new.numbers[0] == 1, "the record that came during the rebalance was skipped"
     new.close()

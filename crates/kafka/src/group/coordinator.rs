@@ -94,8 +94,8 @@ impl Coordinator {
             group.logged.take_if(|_| group.members.is_empty());
             live.groups.insert(name.clone(), group);
         }
-        for (name, group) in log.state().unlisted(here) {
-            let members = Membership::unlisted(group.activity.protocol_type.clone(), heard_at);
+        for (name, group, logged_ms) in log.state().unlisted(here) {
+            let members = Membership::unlisted(group.activity.protocol_type.clone(), logged_ms, heard_at);
             live.groups.insert(name.clone(), LiveGroup { logged: None, ..LiveGroup::new(members) });
         }
         Self { log, live: Mutex::new(Some(live)), overruling: Default::default() }

@@ -24,18 +24,19 @@ use tokio::time::timeout;
 use super::coordinator::unavailable;
 use super::filter::group_named_by;
 use super::log::Log;
-use super::membership::{Identity, text};
+use super::membership::{Identity, Membership, text};
 use super::stored::{Commit, PartitionName, Version};
 use super::{code_of, coordinator_of, with_retries};
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::read_ahead::logged_ms;
 use crate::source::{Source, is_merged};
 
 /// As Kafka's `offset.metadata.max.bytes`.
 const MAX_METADATA_BYTES: usize = 4096;
 const CONCURRENT_LOOKUPS: usize = 32;
 /// A lane that is down must not keep a group from its other partitions' commits.
-const RENUMBERING_WAIT: Duration = Duration::from_secs(2);
+const LEGACY_LOOKUP_WAIT: Duration = Duration::from_secs(2);
 const NO_OFFSET: i64 = -1;
 
 pub async fn commit(
@@ -192,14 +193,18 @@ async fn load(
     };
     names.sort_unstable();
     names.dedup();
+    let roster = log.state().rosters().get(group).and_then(|it| it.encoded(client.origin()));
+    let running_at_ms = roster.filter(|_| request.topics.is_some()).and_then(Membership::running_at_ms);
     let answer = async |name: &PartitionName| {
         let answer = uncommitted(name.1 as i32);
         let Some((version, commit)) = last_commit(&client, &log, group, name).await? else {
-            return Ok(answer);
+            let Some(ms) = running_at_ms else { return Ok(answer) };
+            let oldest = timeout(LEGACY_LOOKUP_WAIT, oldest_unless_before(&client, name, ms)).await;
+            return Ok(answer.with_committed_offset(oldest.ok().flatten().map_or(NO_OFFSET, |it| it as i64)));
         };
         let mut offset = offset_here(&client, name, version, &commit).await?;
         if version.origin == client.origin() && log.may_be_legacy(group, name, version) {
-            let renumbered = timeout(RENUMBERING_WAIT, renumbered(&client, name, &commit)).await;
+            let renumbered = timeout(LEGACY_LOOKUP_WAIT, renumbered(&client, name, &commit)).await;
             offset = renumbered.ok().flatten().map_or(offset, |new| new.max(offset));
         }
         Ok(answer.with_committed_offset(offset as i64).with_metadata(Some(commit.metadata.into())))
@@ -293,6 +298,16 @@ async fn renumbered(client: &Client, (topic, index): &PartitionName, commit: &Co
     bookmark.advance_to(&trimmed);
     let offset = session.offset_of_bookmark(source.sets(), &bookmark).await.ok()?;
     (offset > source.oldest_offset(&session).await.ok()?).then_some(source.base + offset)
+}
+
+/// The partition's oldest offset, unless it has a record from before that time. A member that was running by then is due
+/// every record, whatever its `auto.offset.reset`, so the upgrade's rebalance must not send it to the end (BUG-3622).
+async fn oldest_unless_before(client: &Client, (topic, index): &PartitionName, ms: u64) -> Option<u64> {
+    let (source, session) = (Source::find(client, topic, *index as i32).await.ok()?, client.session());
+    let oldest = source.oldest_offset(&session).await.ok()?;
+    let mut reader = session.read(source.sets(), Start::Oldest, Until::End).await.ok()?;
+    let first = reader.next().await.transpose().ok()?;
+    first.is_none_or(|entry| logged_ms(&entry) as u64 >= ms).then_some(source.base + oldest)
 }
 
 /// A name is copied for each of its partitions, so it must be short.

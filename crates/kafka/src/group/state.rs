@@ -24,8 +24,8 @@ pub struct State {
     groups: BTreeMap<String, Group>,
     /// These are apart, since a trim can leave a roster before its group's first record.
     rosters: BTreeMap<String, Rosters>,
-    /// For each group, the last activity by which release 0.5.0 said that it had members.
-    legacy_members: BTreeMap<String, Version>,
+    /// For each group, the last activity by which release 0.5.0 said that it had members, and when that was logged.
+    legacy_members: BTreeMap<String, (Version, u64)>,
     group_bytes: usize,
     roster_bytes: usize,
     /// The highest count in any version.
@@ -49,18 +49,22 @@ impl State {
         {
             let (version, last) =
                 (change.activity.version, self.legacy_members.entry(name.clone()).or_default());
-            *last = version.max(*last);
+            *last = (version, logged_ms).max(*last);
             change.activity.set_busy(version);
         }
         self.apply(record);
     }
 
-    /// The groups that have members here, of which no roster has been logged.
-    pub fn unlisted(&self, here: Origin) -> impl Iterator<Item = (&String, &Stored)> {
-        self.legacy_members.iter().filter_map(move |(name, version)| {
+    /// The groups that have members here, of which no roster has been logged, and when each last said so.
+    pub fn unlisted(&self, here: Origin) -> impl Iterator<Item = (&String, &Stored, u64)> {
+        self.legacy_members.iter().filter_map(move |(name, (version, logged_ms))| {
             let group =
                 self.group(name).filter(|it| it.activity.version == *version && version.origin == here)?;
-            self.rosters.get(name).and_then(|it| it.encoded(here)).is_none().then_some((name, group))
+            self.rosters
+                .get(name)
+                .and_then(|it| it.encoded(here))
+                .is_none()
+                .then_some((name, group, *logged_ms))
         })
     }
 

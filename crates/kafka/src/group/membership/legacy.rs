@@ -18,9 +18,15 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(45);
 const REBALANCE_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Membership {
-    pub fn unlisted(protocol_type: String, now: Instant) -> Self {
+    pub fn unlisted(protocol_type: String, running_at_ms: u64, now: Instant) -> Self {
         let members = [(PLACEHOLDER.into(), Member::unlisted(None, ADOPTION_WAIT, now))].into();
-        Self { phase: Phase::Stable, protocol_type, members, ..Self::default() }
+        Self {
+            phase: Phase::Stable,
+            protocol_type,
+            members,
+            running_at_ms: Some(running_at_ms),
+            ..Self::default()
+        }
     }
 
     pub(super) fn is_adopting(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use sennit_wire::Wire;
+use sennit_wire::{Trailing, Wire};
 
 use super::{Member, Membership, Phase};
 use crate::group::roster::Roster;
@@ -16,6 +16,7 @@ struct Logged {
     protocol: String,
     leader: String,
     members: Vec<LoggedMember>,
+    running_at_ms: Trailing<Option<u64>>,
 }
 
 #[derive(Wire)]
@@ -49,6 +50,7 @@ impl Membership {
             protocol: self.protocol.clone(),
             leader: self.leader.clone(),
             members: self.members.iter().map(log).collect(),
+            running_at_ms: Trailing(self.running_at_ms),
         };
         let longest_session = self.members.values().map(|it| it.session_timeout).max().unwrap_or_default();
         Roster { encoded: logged.to_bytes(), longest_session }
@@ -59,12 +61,30 @@ impl Membership {
         Logged::from_bytes(encoded).into_iter().flat_map(|it| it.members).map(|it| it.client_id).collect()
     }
 
+    /// If only the upgrade from 0.5.0 has made an encoded roster's members join again: a time at which they were running.
+    pub fn running_at_ms(encoded: Bytes) -> Option<u64> {
+        Logged::from_bytes(encoded).ok()?.running_at_ms.0
+    }
+
     /// Every member counts as heard at `heard_at`, and a rebalance that was under way begins again. None if it is malformed.
     pub fn restore(encoded: Bytes, heard_at: Instant) -> Option<Self> {
-        let Logged { is_stable, generation, protocol_type, protocol, leader, members } =
-            Logged::from_bytes(encoded).ok()?;
-        let mut all =
-            Self { generation: generation as i32, protocol_type, protocol, leader, ..Self::default() };
+        let Logged {
+            is_stable,
+            generation,
+            protocol_type,
+            protocol,
+            leader,
+            members,
+            running_at_ms: Trailing(running_at_ms),
+        } = Logged::from_bytes(encoded).ok()?;
+        let mut all = Self {
+            generation: generation as i32,
+            protocol_type,
+            protocol,
+            leader,
+            running_at_ms,
+            ..Self::default()
+        };
         for logged in members {
             let member = Member {
                 instance: logged.instance,

@@ -42,6 +42,8 @@ pub struct Membership {
     offered: BTreeMap<String, Instant>,
     /// It rises with each change that the next coordinator must know of.
     revision: u64,
+    /// When release 0.5.0 last logged that the members were running. It lasts through the generation after their adoption.
+    running_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -386,6 +388,9 @@ impl Membership {
     }
 
     fn rebalance(&mut self, now: Instant, delay: Duration) {
+        if self.is_empty() || self.phase == Phase::Stable && !self.leader.is_empty() {
+            self.running_at_ms = None;
+        }
         let Some(timeout) = self.members.values().map(|member| member.rebalance_timeout).max() else {
             self.phase = Phase::Empty;
             return;
