@@ -77,7 +77,7 @@ pub async fn begin(
         is_synchronous,
         spare_bytes: MAX_DECOMPRESSED_BYTES + MAX_EXPANSION * record_bytes,
     };
-    let mut topics = Vec::new();
+    let (received_at, mut topics) = (caller.presence.received_at(), Vec::new());
     for topic in topic_data {
         let mut found = match &passed {
             Ok(_) => find_topic(&submitter.client, &topic.name).await,
@@ -85,7 +85,7 @@ pub async fn begin(
         };
         let (base, mut partitions) = (found.as_ref().map_or(0, |it| offset_base(&it.topic)), Vec::new());
         for data in &topic.partition_data {
-            let noted = unacknowledged.note(&topic.name, data);
+            let noted = unacknowledged.note(&topic.name, data, received_at);
             let runs = match &mut found {
                 Ok(found) => submitter.submit_by_present_count(found, data, noted).await,
                 Err(failure) => Err(failure.clone()),

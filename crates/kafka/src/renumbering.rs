@@ -6,7 +6,8 @@
 //! An answer that was written may have come too late. Most clients then close the connection. librdkafka may keep it, and
 //! takes a new epoch for the timeout. So an answer counts as received in two cases:
 //!
-//! - A final refusal explains why its epoch ended. Any broker may have given that, so each sets a flag in the region first.
+//! - This broker was not slow to give it, and a final refusal explains why its epoch ended. Any broker may have given that
+//!   refusal, so each sets a flag in the region first.
 //! - The client was refused as renumbered, and took yet another epoch. librdkafka never does that.
 
 use std::collections::HashMap;
@@ -26,6 +27,9 @@ const MAX_ROWS: usize = 4096;
 /// A flag's lane may be down. The cost of going on without it is only that an equal record may be refused.
 const FLAG_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// As many batches as a producer may have unanswered on one partition.
+const MAX_IN_FLIGHT: u8 = 5;
+
 /// What one connection has told its producers. A row is named by a hash of a partition and a producer.
 #[derive(Default)]
 pub struct Answers {
@@ -40,6 +44,8 @@ struct Row {
     acknowledged: Option<RecordSequence>,
     /// The first epoch since then that was refused as renumbered.
     renumbered_in: Option<u16>,
+    /// How many more batches must be acknowledged before the producer is surely done with one that had a slow answer.
+    doubtful_for: u8,
 }
 
 impl Answers {
@@ -53,7 +59,7 @@ impl Answers {
         let row = *self.rows.lock().get(&row)?;
         let next = row.acknowledged.filter(|next| next.epoch < sequence.epoch && sequence.first == 0)?;
         let has_persisted = row.renumbered_in.is_some_and(|epoch| epoch < sequence.epoch);
-        (has_persisted || self.was_refused(session, next).await).then_some(next)
+        (has_persisted || row.doubtful_for == 0 && self.was_refused(session, next).await).then_some(next)
     }
 
     async fn was_refused(&self, session: &Session, sequence: RecordSequence) -> bool {
@@ -66,8 +72,11 @@ impl Answers {
         is_set
     }
 
-    pub fn record_acknowledged(&self, row: u64, next: RecordSequence) {
-        *bounded_entry(&mut self.rows.lock(), row) = Row { acknowledged: Some(next), renumbered_in: None };
+    pub fn record_acknowledged(&self, row: u64, next: RecordSequence, is_slow: bool) {
+        let rows = &mut self.rows.lock();
+        let row = bounded_entry(rows, row);
+        let doubtful_for = if is_slow { MAX_IN_FLIGHT } else { row.doubtful_for.saturating_sub(1) };
+        *row = Row { acknowledged: Some(next), renumbered_in: None, doubtful_for };
     }
 
     /// It must end before the producer is answered.

@@ -8,10 +8,12 @@
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::time::Instant;
 
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use parking_lot::Mutex;
 use sennit::RecordSequence;
+use sennit::machine::CALLERS_PATIENCE;
 
 use crate::batch::Batch;
 use crate::renumbering::Answers;
@@ -33,6 +35,7 @@ struct Attempts {
 pub struct Noted {
     end: u64,
     next: RecordSequence,
+    received_at: Instant,
     /// In [`Answers`].
     pub row: u64,
     pub sequence: RecordSequence,
@@ -42,7 +45,7 @@ pub struct Noted {
 
 impl Unacknowledged {
     /// None unless the producer is idempotent.
-    pub fn note(&self, topic: &str, data: &PartitionProduceData) -> Option<Noted> {
+    pub fn note(&self, topic: &str, data: &PartitionProduceData, received_at: Instant) -> Option<Noted> {
         let (sequence, count) = Batch::claimed_numbers(data.records.as_deref()?)?;
         let attempts = &mut *self.attempts.lock();
         let [start, end] =
@@ -54,6 +57,7 @@ impl Unacknowledged {
         Some(Noted {
             end,
             next: sequence.after(count),
+            received_at,
             row: attempts.last.hasher().hash_one((topic, data.index, sequence.producer)),
             sequence,
             is_oldest: previous > attempts.last.get(&start).copied(),
@@ -62,7 +66,8 @@ impl Unacknowledged {
 
     pub fn acknowledge(&self, batch: Noted) {
         self.attempts.lock().last.remove(&batch.end);
-        self.answers.record_acknowledged(batch.row, batch.next);
+        let is_slow = batch.received_at.elapsed() >= CALLERS_PATIENCE;
+        self.answers.record_acknowledged(batch.row, batch.next, is_slow);
     }
 
     pub fn count(&self) -> usize {
