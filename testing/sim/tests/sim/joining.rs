@@ -91,6 +91,26 @@ fn a_new_region_serves_no_topic_until_it_knows_what_the_old_one_knew() {
     });
 }
 
+/// BUG-3701. Groups are kept in topics, so it would take one that it has yet to copy for a new one.
+#[test]
+fn a_new_region_serves_no_topic_until_it_has_the_old_ones_entries() {
+    let mut world = only_east();
+    let topic = run(&mut world, EAST, async |it| it.create_topic("orders", 1).await.unwrap());
+    run(&mut world, EAST, async move |it| it.session().append(&topic, "old").await.unwrap());
+    world.drop_messages(|it| {
+        it.shipment().is_some_and(|it| it.stream == Stream { lane: Lane(0), origin: EAST })
+    });
+    add_region(&mut world);
+    assert_eq!(
+        run(&mut world, SOUTH, async |it| it.topic("orders").await.err()),
+        Some(TopicError::Unavailable)
+    );
+
+    world.clear_filter();
+    await_health(&mut world);
+    run(&mut world, SOUTH, async |it| it.topic("orders").await.unwrap());
+}
+
 #[test]
 fn a_region_that_has_joined_an_empty_cluster_creates_topics_alone_after_a_power_cut() {
     let mut world = only_east();

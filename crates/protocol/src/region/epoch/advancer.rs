@@ -161,17 +161,22 @@ impl EpochAdvancer {
         }
         catalogue::log_for_new_regions(ctx, builder);
         names::log_for_new_regions(ctx, builder);
-        try_join(ctx, builder, &self.remotes);
+        let mut newest_entries = EpochVector::default();
+        self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
+        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(&ctx.map, lane));
+        let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
+        // Epochs without entries may never be admitted.
+        let mut readable = admitted;
+        for origin in ctx.remote_origins().filter(|it| newest_entries[*it] <= admitted[*it]) {
+            readable[origin] = copied[origin].max(admitted[origin]);
+        }
+        try_join(ctx, builder, &self.remotes, &readable);
         self.order_marks.mark_if_due(ctx, builder, &self.lanes);
         let (present, fence) = (builder.clock.epoch(), builder.fence());
         if self.finished_fence < fence && self.lanes.iter().all(|lane| lane.epoch >= fence) {
             self.finished_fence = fence;
             finish_raises(ctx, builder, ctx.setup.origin, fence);
         }
-        let mut newest_entries = EpochVector::default();
-        self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
-        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(&ctx.map, lane));
-        let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
 
         let mut admissible = copied;
         let mut vouched = EpochVector::default();

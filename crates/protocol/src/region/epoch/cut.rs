@@ -30,6 +30,8 @@ pub(crate) struct RemoteAdmissions {
     pub names: Vec<NameEntry>,
     /// What it had admitted by the last record that was read.
     pub read_deps: EpochVector,
+    /// An epoch in which it had admitted this region, as first read ahead. See [`super::joining`].
+    pub knew_us_in: Option<Epoch>,
     /// All of its admissions and topics up to this epoch have been read.
     known_through: Epoch,
     /// Those up to this one are of no more use.
@@ -50,6 +52,7 @@ impl RemoteAdmissions {
             definitions,
             names: Vec::new(),
             read_deps,
+            knew_us_in: None,
             known_through,
             passed,
             next: 1,
@@ -99,6 +102,10 @@ impl RemoteAdmissions {
             ctx.known.ranges.request(ctx.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
         }
         self.take(answer);
+        if self.knew_us_in.is_none() && self.read_deps[ctx.setup.origin] > Epoch(0) {
+            let first = self.admissions.iter().find(|it| it.deps[ctx.setup.origin] > Epoch(0));
+            self.knew_us_in = Some(first.map_or(self.passed, |it| it.epoch));
+        }
         if self.origin == ctx.setup.origin {
             self.names.clear();
         }

@@ -11,7 +11,7 @@
 //! An elder's log, up to such an admission, has all that the elder knew when the region was founded, whatever was trimmed.
 //! A retired elder may never have made one. Its log is then read as far as any survivor has it.
 
-use sennit_wire::Epoch;
+use sennit_wire::{Epoch, EpochVector};
 
 use super::cut::RemoteAdmissions;
 use super::{catalogue, names};
@@ -25,8 +25,14 @@ impl Catalogue {
     }
 }
 
-/// Ends the wait if it can. All that has been read from `remotes` must have been merged.
-pub(super) fn try_join(ctx: &NodeContext, builder: &mut RecordBuilder, remotes: &[RemoteAdmissions]) {
+/// Ends the wait if it can. All that has been read from `remotes` must have been merged. Readers here have all of each
+/// region's entries through its `readable` epoch.
+pub(super) fn try_join(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    remotes: &[RemoteAdmissions],
+    readable: &EpochVector,
+) {
     if !builder.state.catalogue.is_joining(ctx) {
         return;
     }
@@ -42,7 +48,12 @@ pub(super) fn try_join(ctx: &NodeContext, builder: &mut RecordBuilder, remotes: 
             && elder.has_read_all(ctx)
             && elder.known_through() >= RemoteRegions::admitted_by_any(ctx, elder.origin())
     };
-    if !elders().all(|it| has_told_all(it) || is_spent(it)) {
+    // The epoch lane is read ahead of the others, and those have the groups (BUG-3701).
+    let is_copied = |elder: &RemoteAdmissions| {
+        ctx.map.retired.contains(&elder.origin())
+            || elder.knew_us_in.is_some_and(|epoch| epoch.0 <= readable[elder.origin()].0 + 1)
+    };
+    if !elders().all(|it| has_told_all(it) && is_copied(it) || is_spent(it)) {
         return;
     }
     let has_missed_trim = builder.state.retention.trims.values().any(|it| it.regions <= ctx.setup.origin.0);
