@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use sennit::{Entry, ReadError, Reader, Session, Shard, Stamp, Start, Until};
+use sennit::{Entry, ReadError, Reader, Session, Shard, Stamp, Until};
 
 use crate::read_ahead::{Numbering, logged_ms, read_from, timestamp_ms};
 use crate::source::Source;
@@ -60,6 +60,8 @@ struct Scan {
     reader: Reader,
     numbering: Numbering,
     offset: u64,
+    /// What it has passed since its last entry.
+    damage: Option<ReadError>,
 }
 
 impl TimeIndexes {
@@ -94,9 +96,11 @@ impl TimeIndexes {
 }
 
 impl Index {
-    fn add(&mut self, Numbered { offsets, entry, .. }: &Numbered) {
+    fn add(&mut self, Numbered { offsets, entry, .. }: &Numbered, first: u64) {
         if self.stretches.back().is_none_or(|last| last.bytes >= STRETCH_BYTES) {
-            self.stretches.push_back(Stretch { offsets: offsets.clone(), latest_ms: i64::MIN, bytes: 0 });
+            // It takes in any lost records before this one, so that later searches meet those too.
+            let start = self.stretches.back().map_or(first, |last| last.offsets.end);
+            self.stretches.push_back(Stretch { offsets: start..offsets.end, latest_ms: i64::MIN, bytes: 0 });
         }
         let stretch = self.stretches.back_mut().expect("there is one");
         stretch.offsets.end = offsets.end;
@@ -120,7 +124,7 @@ impl Search<'_> {
             }
         }
         let unread = index.stretches.back().map_or(first, |last| last.offsets.end);
-        self.scan(unread..u64::MAX, |record| index.add(record)).await
+        self.scan(unread..u64::MAX, |record| index.add(record, first)).await
     }
 
     /// A lane that is overruled gives its last offsets to other records.
@@ -141,9 +145,10 @@ impl Search<'_> {
         offsets: Range<u64>,
         mut visit: impl FnMut(&Numbered),
     ) -> Result<Option<Numbered>, ReadError> {
-        let (reader, numbering) =
-            read_from(self.session, self.source, self.source.base + offsets.start, Until::End).await?;
-        let mut scan = Scan { reader, offset: offsets.start - numbering.unwanted, numbering };
+        let mut scan = match self.open(offsets.start).await {
+            Err(damage @ ReadError::Damaged { .. }) => self.pass_damage(offsets.start, damage).await?,
+            opened => opened?,
+        };
         while scan.offset < offsets.end
             && let Some(mut record) = self.next(&mut scan).await?
         {
@@ -157,17 +162,39 @@ impl Search<'_> {
         Ok(None)
     }
 
+    async fn open(&self, offset: u64) -> Result<Scan, ReadError> {
+        let (reader, numbering) =
+            read_from(self.session, self.source, self.source.base + offset, Until::End).await?;
+        Ok(Scan { reader, offset: offset - numbering.unwanted, numbering, damage: None })
+    }
+
+    /// Opens the first offset from this one on that can be read. The error's stamp will not do, since the count just
+    /// before that may need the lost record.
+    async fn pass_damage(&self, from: u64, damage: ReadError) -> Result<Scan, ReadError> {
+        let end = self.session.end_offset(self.source.sets()).await?;
+        let (mut untried, mut intact) = (from, end);
+        while untried < intact {
+            let offset = (2 * untried - from).min(untried.midpoint(intact));
+            match async { self.open(offset).await?.reader.next().await.transpose() }.await {
+                Ok(_) => intact = offset,
+                Err(ReadError::Damaged { .. }) => untried = offset + 1,
+                Err(error) => return Err(error),
+            }
+        }
+        if intact == end {
+            return Err(damage);
+        }
+        Ok(Scan { damage: (intact > from).then_some(damage), ..self.open(intact).await? })
+    }
+
     async fn next(&self, scan: &mut Scan) -> Result<Option<Numbered>, ReadError> {
-        let (Self { session, source, .. }, mut damage) = (self, None);
+        let source = self.source;
         let uncounted = || ReadError::Uncounted(source.shards[0]);
         let entry = loop {
             match scan.reader.next().await {
                 None => return Ok(None),
-                Some(Err(error @ ReadError::Damaged { resume_at: Some(stamp), .. })) => {
-                    scan.offset =
-                        session.offset_of(source.sets(), stamp).await?.ok_or_else(|| error.clone())?;
-                    scan.reader = session.read(source.sets(), Start::Stamp(stamp), Until::End).await?;
-                    damage = Some(error);
+                Some(Err(damage @ ReadError::Damaged { .. })) => {
+                    *scan = self.pass_damage(scan.offset, damage).await?
                 }
                 Some(entry) => break Some(entry?).filter(Entry::has_offset).ok_or_else(uncounted)?,
             }
@@ -175,7 +202,7 @@ impl Search<'_> {
         let start = scan.numbering.pass_gaps(source.base, source.base + scan.offset).await? - source.base;
         scan.offset = start + entry.shards().iter().filter(|shard| source.has(**shard)).count() as u64;
         self.records_read.fetch_add(1, Ordering::Relaxed);
-        Ok(Some(Numbered { offsets: start..scan.offset, entry, damage }))
+        Ok(Some(Numbered { offsets: start..scan.offset, entry, damage: scan.damage.take() }))
     }
 }
 
