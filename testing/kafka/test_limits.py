@@ -76,6 +76,8 @@ def test_a_producer_that_may_not_read_gets_its_offsets(secure):
         time.sleep(0.1)
     producer = broker.new_producer()
     assert [broker.produce(topic, batch([b"x"], producer, n)) for n in [0, 1, 1]] == [(0, 0), (0, 1), (0, 1)]
+    not_gzip = batch([b"x"], codec=GZIP)
+    assert broker.produce(secure.create_topic(), not_gzip) == (KafkaError.TOPIC_AUTHORIZATION_FAILED, -1), "BUG-3801"
 
 
 def test_a_caller_without_a_token_may_only_send_a_few_small_requests(secure):

@@ -36,6 +36,8 @@ const MAX_UNACKNOWLEDGED: usize = 5 * MAX_BATCHES;
 const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
 /// Once a request has grown to so many times its size, beyond one such batch, the rest of it must be sent again.
 const MAX_EXPANSION: usize = 16;
+/// Other connections get a turn after a batch that decompresses to more than this.
+const YIELD_AFTER_BYTES: usize = 1 << 20;
 /// An entry is at most this much longer than its record.
 const ENTRY_OVERHEAD_BYTES: usize = 16;
 /// Clients add each record's index to the base offset, so -1 would give some of them false offsets.
@@ -86,11 +88,15 @@ pub async fn begin(
         let (base, mut partitions) = (found.as_ref().map_or(0, |it| offset_base(&it.topic)), Vec::new());
         for data in &topic.partition_data {
             let noted = unacknowledged.note(&topic.name, data, received_at);
+            let spare_bytes = submitter.spare_bytes;
             let runs = match &mut found {
                 Ok(found) => submitter.submit_by_present_count(found, data, noted).await,
                 Err(failure) => Err(failure.clone()),
             };
             partitions.push(Submitted { index: data.index, base, noted, runs });
+if spare_bytes - submitter.spare_bytes > YIELD_AFTER_BYTES {
+tokio::task::yield_now().await;
+}
         }
         topics.push((topic.name, partitions));
     }
@@ -167,6 +173,9 @@ impl Submitter<'_> {
     ) -> Result<Vec<PendingRun>, Failure> {
         let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
         let partition = Partition::of(topic.clone(), data.index)?;
+        if !self.caller.credentials.authorization.grants.may_append(partition.shard) {
+            return Err(Failure::new(ResponseError::TopicAuthorizationFailed, Refusal::Forbidden));
+        }
         let body = self.decompress(&batch)?;
         let growth = body.len().saturating_sub(batch.compressed.len());
         let reserve = || {
