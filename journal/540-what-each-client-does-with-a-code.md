@@ -4,7 +4,7 @@
 
 ## The problem
 
-A code that Apache Kafka seldom gives can make a client lose or double records. BUG-3051, 3052, 3056 and 3057 were of that kind. Check this table before a broker gives a code in a new situation. It covers only Produce.
+A code that Apache Kafka seldom gives can make a client lose or double records. BUG-3051, 3052, 3056 and 3057 were of that kind. Check this table before a broker gives a code in a new situation. [Entry 541](541-what-kafka-clients-do-with-other-codes.md) has the other requests.
 
 ## The codes
 

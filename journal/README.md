@@ -309,6 +309,7 @@ Older entries use earlier words:
 | 465 | [How the audit grew](465-how-the-audit-grew.md) | A review |
 | 466 | [The audit of Kafka's clients, power cuts and S3](466-the-audit-of-kafka-and-power-cuts.md) | A review |
 | 540 | [What each Kafka client does with the codes that Produce can give](540-what-each-client-does-with-a-code.md) | A review |
+| 541 | [What each Kafka client does with the codes of other requests than Produce](541-what-kafka-clients-do-with-other-codes.md) | A review |
 | 515 | [A review of the speed work, and of the fixes beside it](515-a-review-of-the-speed-work.md) | A review |
 | 520 | [The last audit of 0.5.0](520-the-last-audit-of-0.5.0.md) | A review |
 

@@ -15,6 +15,7 @@
 **Appends in flight.** An append that had passed the check belonged to the node's own client, which sent it again for 10 s. That client now asks about the caller before each send. A caller has gone if it has hung up, if the thread has stalled for 3 s, or if the append has waited for 3 s and the client has meanwhile lost touch with half of its region. The batch is then sent only in case it is a repeat. The lane logs a refusal, which bars any older copy, and other callers' entries are replayed in order. After a stall of half a second, appends first wait 250 ms, so that a hang-up which is behind them in the socket is read. An independent test found that those waits added up, so they now all count from the end of the stall, or from when the request was read. The trickle had also let a producer's later records pass through its new leader. Another hang-up lay behind 1,500 requests, where the broker had stopped reading. For a second after a stall it now reads up to 65,536 ahead.
 
 **What no fix can do.** Neither protocol dates a request. So a copy that is on the network as its caller gives up may still land, as may the append of a caller that gives up within 3 s and whose hang-up is lost. Its outcome is unknown to that caller, as promise 6 says.
+That was tried with a pause of 1.5 s and no hang-up. A producer without idempotence had its abandoned record stored last. An idempotent one did not, nor did either after a hang-up.
 
 **Cost.** An append that is withdrawn fails with a retryable error, and pauses its gateway's appends to that lane for a round trip. After a stall of 3 s, a broker closes the connections that ask for anything in the next second. A producer that hangs up without waiting for its acknowledgements may have its last records dropped.
 

@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** With `socket.max.fails` other than 1, librdkafka's idempotent producer can have a record stored twice. Its request must time out just as another of its records is refused for good.
+**What happens.** With `socket.max.fails` other than 1, librdkafka's idempotent producer can have a record stored twice. Its request must time out though the broker answered within 3 s, just as another of its records is refused for good.
 
 **How to avoid it.** Leave `socket.max.fails` at its default.
 
@@ -22,8 +22,10 @@ To acknowledge the batch as a repeat would lose a record that was really sent tw
 librdkafka with `socket.max.fails` keeps its connection after a timeout, so a late answer counted as received. An answer now counts only if the client persists as Java's does, or if a refusal explains the new epoch. A broker records each final refusal under an idempotency key, where the others can find it. At first only a recent refusal on the same connection counted, which stopped producers of equal records with no fault at all.
 A batch of over 2 MiB could also be renumbered from its middle. A broker now shows the lane the later runs of an epoch's first batch, before it submits any.
 
+**A third fix.** A refusal no longer vouches for an answer that the broker took 3 s to give, until five more batches have been acknowledged. To close the connection in place of that answer would do the same, but would make producers without idempotence repeat their records.
+
 **The cost.** A producer stops where it would have stored a duplicate. The first batch of a later epoch is sent to its lane twice, beyond its first MiB. An epoch's first refusal takes a key and a round trip, and the next epoch a round trip on each connection.
 
 **Why the rest is left.** On the wire it equals BUG-3201: a record, its answer, a refusal, and the same record under a new epoch. Nothing tells a broker whether librdkafka took that answer. So it must either store both or stop both, and the second would stop producers with default settings and no fault.
 
-**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, and the four in `test_producers.py` that name a later epoch. `test_an_answer_that_came_too_late_does_not_count_beside_a_refusal` shows what is left.
+**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, `test_an_answer_that_the_broker_was_slow_to_give_does_not_count_beside_a_refusal`, and the four in `test_producers.py` that name a later epoch. `test_an_answer_that_came_too_late_does_not_count_beside_a_refusal` shows what is left.

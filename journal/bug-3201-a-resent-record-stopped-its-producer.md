@@ -20,4 +20,6 @@ It was in no release.
 
 **What is left.** An independent test let a record for a deleted topic expire, beside a stream of equal records, and librdkafka was stopped with no fault. 0.5.0 stores them all. A broker sees an answer, and then the same record under a new epoch with no refusal, just as after an answer that came too late. Trusting such an epoch was tried, and stored acknowledged records twice. So the stop stays.
 
+A second try trusted only answers that the broker gave within 3 s. That stored all 1,985 equal records, but with a proxy that delayed the answers, 20 of 21 acknowledged records were stored twice. It takes `socket.max.fails` other than 1, which no request shows.
+
 **Test.** `test_a_later_epoch_may_repeat_a_record_that_was_acknowledged`.

@@ -10,15 +10,21 @@ from confluent_kafka.admin import AdminClient
 
 from clients import java_tool
 from members import Member, commit, committed, describe, new_name, poll_for, poll_until, send
-from wire import Connection, one_topic, text
+from wire import OFFSET_FETCH, Connection, one_topic, text
 
 OFFSET_COMMIT = 8
+COORDINATOR_LOAD_IN_PROGRESS = 14
 
 
 def coordinator_of(cluster, group):
     port = describe(cluster.bootstrap(), group).coordinator.port
     [node] = [name for name, address in cluster.brokers().items() if address.endswith(f":{port}")]
     return node
+
+
+def security(cluster, token):
+    tls = {"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.folder / cluster.description["authority"])}
+    return tls | {"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": token}
 
 
 def test_each_client_joins_a_group_and_resumes_from_its_commits(cluster, client):
@@ -293,6 +299,40 @@ def test_a_trim_behind_a_snapshot_waits_for_a_group_whose_commit_is_out_of_range
     assert left_by_a_trim(cluster, topic) == [0, 1, 2]
 
 
+def test_a_subscription_holds_back_a_trim_though_its_token_names_shards(own_cluster):
+    """BUG-3813."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2", "--tls")
+    topic = cluster.create_topic(2)
+    token = cluster.run("token", "add", "listed", "--read", f"{topic}/0-1,_group.mine", "--append", "_group.mine")
+    cluster.run("append", "--topic", topic, 7)
+    member = Member(cluster.bootstrap(), topic, "mine", **{"enable.auto.commit": False} | security(cluster, token))
+    poll_until(lambda: member.numbers, member)
+    assert left_by_a_trim(cluster, topic) == [7]
+    member.close()
+
+
+def test_one_topics_error_hides_no_other_topics_commits(own_cluster):
+    """BUG-3703."""
+    cluster = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms", "--tls")
+    granted, hidden = cluster.create_settled_topic(), cluster.create_settled_topic(2)
+    token = cluster.run("token", "add", "narrow", "--read", f"{granted},_group.mine")
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": "mine"} | security(cluster, cluster.token))
+    consumer.commit(offsets=[TopicPartition(granted, 0, 0), TopicPartition(hidden, 1, 0)], asynchronous=False)
+    consumer.close()
+    poll_until(lambda: committed(cluster.bootstrap("far"), "mine", **security(cluster, token)) == {0: 0})
+
+
+def test_an_outage_does_not_send_a_request_for_commits_to_another_coordinator(own_cluster):
+    """BUG-3703. librdkafka asks again after a closed connection or this code, but not after NOT_COORDINATOR."""
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "2")
+    topic, broker = cluster.create_topic(), Connection(cluster.brokers()["east-1"])
+    commit(cluster.bootstrap(), "billing", topic, {0: 0})
+    for node in "east-2", "east-3":
+        cluster.run("fault", "kill", node)
+    broker.send(OFFSET_FETCH, 2, text("billing") + one_topic(topic, [bytes(4)]))
+    assert not broker.input.peek(1) or broker.receive().read()[-2:] == struct.pack(">h", COORDINATOR_LOAD_IN_PROGRESS)
+
+
 def test_a_commit_of_version_1_is_stored(own_cluster):
     """BUG-3327."""
     cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
@@ -325,15 +365,8 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     by_shard = cluster.run("token", "add", "listed", "--read", f"{topic}/0,_group.mine", "--append", "_group.mine")
     token = cluster.run("token", "add", "narrow", *grants)
 
-    def security(token):
-        tls = {
-            "security.protocol": "SASL_SSL",
-            "ssl.ca.location": str(cluster.folder / cluster.description["authority"]),
-        }
-        return tls | {"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": token}
-
     def commit(token, group, topic=topic):
-        consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group} | security(token))
+        consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group} | security(cluster, token))
         try:
             consumer.commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
         finally:
@@ -342,17 +375,17 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     commit(cluster.token, "theirs")
     commit(cluster.token, "watched")
     commit(token, "mine")
-    assert committed(bootstrap, "watched", **security(token)) == {0: 0}
+    assert committed(bootstrap, "watched", **security(cluster, token)) == {0: 0}
     with pytest.raises(KafkaException, match="GROUP_AUTHORIZATION_FAILED"):
         commit(token, "watched")
     with pytest.raises(KafkaException, match="GROUP_AUTHORIZATION_FAILED"):
-        committed(bootstrap, "theirs", **security(token))
+        committed(bootstrap, "theirs", **security(cluster, token))
     # BUG-3138: a commit of the same offset needed no grant for its topic.
     commit(token, "mine")
     with pytest.raises(KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
         commit(without_topic, "mine")
     commit(by_shard, "mine", f"_merged.{topic}")
-    admin = AdminClient({"bootstrap.servers": bootstrap} | security(token))
+    admin = AdminClient({"bootstrap.servers": bootstrap} | security(cluster, token))
     assert {group.group_id for group in admin.list_consumer_groups().result().valid} == {"mine", "watched"}
 
     cluster.run("read", "--topic", "_kafka.groups", "--from", "end", "--bookmark", cluster.folder / "end")

@@ -4,6 +4,7 @@ import gzip
 import json
 import re
 import struct
+import time
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -75,6 +76,22 @@ def test_an_answer_that_came_too_late_does_not_count_beside_a_refusal(cluster, t
     for it in [record, batch([bytes(2 << 20)], producer, 1, GZIP, gzip.compress), under_epoch(1, record)]:
         broker.produce(topic, it)
     assert len(cluster.read(topic)) == 1
+
+
+def test_an_answer_that_the_broker_was_slow_to_give_does_not_count_beside_a_refusal(own_cluster):
+    """BUG-3057."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    topic, broker = cluster.create_topic(), Connection(cluster.bootstrap())
+    producer = broker.new_producer()
+    record, too_large = batch([b"late"], producer, 0), batch([bytes(2 << 20)], producer, 1, GZIP, gzip.compress)
+    assert broker.produce(topic, batch([b"first"])) == (0, 0)
+    cluster.run("fault", "slow-disk", "east-1", "--sync-delay", "4s")
+    assert broker.produce(topic, record) == (0, 1)
+    cluster.run("fault", "heal")
+    cluster.run("append", "--shard", 0, "this outwaits the last slow sync")
+    time.sleep(2)  # After a slow step, a broker takes requests only from a caller that has since been silent.
+    assert broker.produce(topic, too_large) == (KafkaError.MSG_SIZE_TOO_LARGE, -1)
+    assert broker.produce(topic, under_epoch(1, record)) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
 
 
 def test_an_answer_may_have_come_too_late_if_nothing_explains_a_later_epoch(cluster, topic):

@@ -18,7 +18,7 @@ from members import Member, commit, describe, poll_until, send
 from wire import Connection, one_topic, text
 
 OFFSET_COMMIT, HEARTBEAT, LEAVE_GROUP = 8, 12, 13
-ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS = 22, 27
+UNKNOWN_SERVER_ERROR, ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS = -1, 22, 27
 RECORDING = Path(__file__).parents[1] / "stored/recordings/0.4.0.tar.xz"
 
 
@@ -58,6 +58,8 @@ def test_a_topic_with_older_entries_is_refused_until_they_are_trimmed(tmp_path):
         with pytest.raises(ClientFailed, match="UNSUPPORTED_FOR_MESSAGE_FORMAT"):
             FRANZ.consume(cluster.bootstrap(), "rival", 2)
         assert any("trim them, or copy the topic" in log.read_text() for log in folder.glob("*/node.log"))
+        broker = Connection(cluster.brokers()["east-1"])
+        assert broker.list_offsets("rival", 1) == [(UNKNOWN_SERVER_ERROR, -1)], "BUG-3702"
 
         cluster.run("trim", "--topic", "rival", "--before", bookmark)
         consumed = FRANZ.consume(cluster.bootstrap(), "rival", 1)

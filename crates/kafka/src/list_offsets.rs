@@ -84,6 +84,12 @@ async fn find(
             for _ in 0..MAX_ATTEMPTS {
                 match indexes.first_since(&session, &source, ms).await {
                     Err(ReadError::Trimmed { .. } | ReadError::NoSuchOffset { .. }) => {}
+                    // Clients take a fetch's code for this to mean that no record is so late (BUG-3702).
+                    Err(error @ ReadError::Uncounted(_)) => {
+                        let failure = Failure::new(ResponseError::UnknownServerError, error);
+                        failure.log(topic, asked.partition_index);
+                        return Err(failure);
+                    }
                     found => {
                         let Some(found) = found? else { return Ok(nothing) };
                         let offset = (source.base + found.offsets.start) as i64;

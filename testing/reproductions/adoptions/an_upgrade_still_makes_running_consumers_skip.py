@@ -2,6 +2,7 @@
 
 Two consumers with librdkafka's defaults share 60 partitions that have had no record. The region is upgraded from $LAST_RELEASE. Then each
 partition gets a record, over 24 s. With `joiner`, a third consumer starts 4 s after the upgrade.
+With `history`, each partition has a record from before the consumers began.
 With `control`, $SENNIT runs from the start, so the restart is no upgrade. With `old`, $LAST_RELEASE runs throughout.
 """
 import os
@@ -36,6 +37,9 @@ def case(folder):
             if (record := consumer.poll(0.2)) and not record.error():
                 got.add(record.value())
 
+    for number in range(COUNT if "history" in sys.argv else 0):
+        producer.produce("orders", "earlier", partition=number)
+    assert not producer.flush(30)
     for name in "ab":
         background(consume, name)
     assert wait_until(lambda: list(held.values()) == [COUNT // 2] * 2, 30)

@@ -102,7 +102,13 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
         ApiKey::OffsetCommit => {
             request.answer(&offsets::commit(caller, &request.header, request.decode()?).await)
         }
-        ApiKey::OffsetFetch => request.answer(&offsets::fetch(caller, request.decode()?).await),
+        ApiKey::OffsetFetch => {
+            let response = offsets::fetch(caller, request.decode()?).await;
+            if response.error_code == offsets::ASK_AGAIN.code() {
+                caller.broker.contact.check(&caller.client().await?).await?;
+            }
+            request.answer(&response)
+        }
         ApiKey::DescribeGroups => request.answer(&describe(caller, request.decode()?).await),
         ApiKey::ListGroups => {
             let busy = ListGroupsResponse::default()
@@ -206,9 +212,9 @@ async fn join(
 ) -> Result<JoinGroupResponse, ResponseError> {
     let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
     let can_be_offered_id = header.request_api_version >= 4;
-    // A subscription holds back trims, so it counts only for a reader of the whole topic, as a native group's does.
+    // A subscription holds back trims, so it counts only for a reader of some partition, as a commit does.
     let granted = &caller.credentials.authorization.grants.read;
-    let may_read = |topic: &str| TopicId::of(topic).is_ok_and(|id| granted.contains_topic(id));
+    let may_read = |topic: &str| TopicId::of(topic).is_ok_and(|id| granted.overlaps(&ShardRanges(vec![id.shard_range()])));
     let mut topics = consumer::subscribed_topics(request);
     topics.retain(|name| name.len() <= MAX_TOPIC_NAME_BYTES && topics_under(name).into_iter().all(may_read));
     coordinator

@@ -38,6 +38,8 @@ const CONCURRENT_LOOKUPS: usize = 32;
 /// A lane that is down must not keep a group from its other partitions' commits.
 const LEGACY_LOOKUP_WAIT: Duration = Duration::from_secs(2);
 const NO_OFFSET: i64 = -1;
+/// For an outage. After `NOT_COORDINATOR`, librdkafka would not read the partitions until its next rebalance (BUG-3703).
+pub const ASK_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
 
 pub async fn commit(
     caller: &Caller,
@@ -124,8 +126,13 @@ async fn prepare(
     {
         return Ok(Commit { metadata: metadata.into(), ..last.clone() });
     }
-    let mut bookmark =
-        bookmark_at(client, &source, offset).await.map_err(|error| for_groups(error.into()))?;
+    let mut bookmark = match bookmark_at(client, &source, offset).await {
+        // An offset beside lost records has no bookmark, and an earlier one skips nothing.
+        Err(ReadError::Damaged { .. }) => {
+            bookmark_unless_rewound(client, partition, last.clone(), offset).await?
+        }
+        found => found.map_err(|error| for_groups(error.into()))?,
+    };
     if is_filtered
         && let Some(bookmark) = &mut bookmark
         && let Some(earlier) = bookmark_unless_rewound(client, partition, last, offset).await?
@@ -172,7 +179,7 @@ async fn fresh_log(caller: &Caller, group: &str) -> Result<Arc<Log>, ResponseErr
     {
         return Ok(coordinator.log.clone());
     }
-    groups.visit(shard).await?.ok_or(ResponseError::NotCoordinator)
+    groups.visit(shard).await.or(Err(ASK_AGAIN))?.ok_or(ResponseError::NotCoordinator)
 }
 
 async fn load(
@@ -182,7 +189,7 @@ async fn load(
     let group = request.group_id.as_str();
     check_names(request.topics.iter().flatten().map(|topic| &topic.name))?;
     let log = fresh_log(caller, group).await?;
-    let client = caller.client().await.map_err(unavailable)?;
+    let client = caller.client().await.or(Err(ASK_AGAIN))?;
     let mut names: Vec<PartitionName> = match &request.topics {
         Some(topics) => (topics.iter())
             .flat_map(|topic| {
@@ -202,7 +209,15 @@ async fn load(
             let oldest = timeout(LEGACY_LOOKUP_WAIT, oldest_unless_before(&client, name, ms)).await;
             return Ok(answer.with_committed_offset(oldest.ok().flatten().map_or(NO_OFFSET, |it| it as i64)));
         };
-        let mut offset = offset_here(&client, name, version, &commit).await?;
+        let mut offset = match offset_here(&client, name, version, &commit).await {
+            // If the first were given for the whole request, aiokafka would reset every partition (BUG-3703).
+            Err(
+                error @ (ResponseError::UnknownTopicOrPartition | ResponseError::TopicAuthorizationFailed),
+            ) => {
+                return Ok(answer.with_error_code(error.code()));
+            }
+            found => found?,
+        };
         if version.origin == client.origin() && log.may_be_legacy(group, name, version) {
             let renumbered = timeout(LEGACY_LOOKUP_WAIT, renumbered(&client, name, &commit)).await;
             offset = renumbered.ok().flatten().map_or(offset, |new| new.max(offset));
@@ -325,9 +340,7 @@ fn uncommitted(index: i32) -> OffsetFetchResponsePartition {
 /// Clients give up on a coordinator that answers with a partition's passing errors.
 fn for_groups(failure: Failure) -> ResponseError {
     match failure.kind {
-        ResponseError::LeaderNotAvailable | ResponseError::NotLeaderOrFollower => {
-            ResponseError::CoordinatorLoadInProgress
-        }
+        ResponseError::LeaderNotAvailable | ResponseError::NotLeaderOrFollower => ASK_AGAIN,
         kind => kind,
     }
 }
