@@ -71,7 +71,8 @@ def test_a_misplaced_key_is_refused_with_the_setting_that_mends_it(cluster):
         producer.produce(topic, b"v", b"key-%d" % n, on_delivery=lambda error, _: errors.append(error))
     assert producer.flush(PATIENCE_S) == 0
     assert any(errors) and all(error.code() == KafkaError.INVALID_RECORD for error in errors if error)
-    assert len(cluster.read(topic)) == errors.count(None)
+    # To compare a KafkaError with None leaves a TypeError pending, which some later call raises.
+    assert len(cluster.read(topic)) == sum(error is None for error in errors)
     # librdkafka drops the broker's message, and Java shows it.
     assert any("partitioner=murmur2_random" in log.read_text() for log in cluster.folder.glob("*/node.log"))
     with pytest.raises(ClientFailed, match="partitioner=murmur2_random"):
