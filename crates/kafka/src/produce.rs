@@ -94,9 +94,9 @@ pub async fn begin(
                 Err(failure) => Err(failure.clone()),
             };
             partitions.push(Submitted { index: data.index, base, noted, runs });
-if spare_bytes - submitter.spare_bytes > YIELD_AFTER_BYTES {
-tokio::task::yield_now().await;
-}
+            if spare_bytes - submitter.spare_bytes > YIELD_AFTER_BYTES {
+                tokio::task::yield_now().await;
+            }
         }
         topics.push((topic.name, partitions));
     }

@@ -214,7 +214,9 @@ async fn join(
     let can_be_offered_id = header.request_api_version >= 4;
     // A subscription holds back trims, so it counts only for a reader of some partition, as a commit does.
     let granted = &caller.credentials.authorization.grants.read;
-    let may_read = |topic: &str| TopicId::of(topic).is_ok_and(|id| granted.overlaps(&ShardRanges(vec![id.shard_range()])));
+    let may_read = |topic: &str| {
+        TopicId::of(topic).is_ok_and(|id| granted.overlaps(&ShardRanges(vec![id.shard_range()])))
+    };
     let mut topics = consumer::subscribed_topics(request);
     topics.retain(|name| name.len() <= MAX_TOPIC_NAME_BYTES && topics_under(name).into_iter().all(may_read));
     coordinator
