@@ -1,0 +1,1 @@
+../kafka_clients/kafka_rig.py
