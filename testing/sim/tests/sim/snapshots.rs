@@ -956,10 +956,9 @@ fn replicas_that_live_for_less_than_a_round_trip_still_trim() {
     assert_eq!(run(&mut world, &processes[0], async |session| *counter(&session).await.unwrap().state()), 40);
 }
 
+/// BUG-1845.
 #[test]
-#[ignore = "open bug: BUG-1845"]
-#[should_panic(expected = "east has trimmed nothing")]
-fn open_bug_brief_replicas_trim_although_another_region_saves_every_snapshot() {
+fn brief_replicas_trim_although_another_region_saves_every_snapshot() {
     let (mut world, processes) = start(2, |_| {});
     for total in 1..=5 {
         run(&mut world, &processes[1], async move |session| {

@@ -174,7 +174,7 @@ impl<S> StateMachine<S> {
                 (session.client().session(), machine.name.clone(), machine.topic.clone());
             // Whatever stops this will stop the replica's own next trim too, which says so.
             session.client().shared().spawn(async move {
-                finish_recent_trim(&own, &name, &topic).await.ok();
+                trim_on_opening(&own, &name, &topic).await.ok();
             });
         }
         Ok(machine)
@@ -436,10 +436,17 @@ async fn trim_to_earlier_floor(
 
 /// A trim takes a round trip between regions. Replicas that live for less would never trim, so each finishes one that
 /// another began. The caller has just restored from a snapshot that covers the floor.
-async fn finish_recent_trim(session: &Session, name: &str, topic: &Topic) -> Result<(), SnapshotError> {
-    let Some(series) = Series::find(session, name).await? else { return Ok(()) };
+///
+/// And if another region saves every snapshot, none may ever be due here. So it also begins the trim that such a one allows.
+async fn trim_on_opening(session: &Session, name: &str, topic: &Topic) -> Result<(), SnapshotError> {
+    let Some(mut series) = Series::find(session, name).await? else { return Ok(()) };
     let floor = series.floor_of_recent_trim().await?;
-    series.trim_to(floor, &shards_now(session, topic).await?).await.map(drop)
+    series.trim_to(floor, &shards_now(session, topic).await?).await?;
+    let is_remote = series.newest_stamp().is_some_and(|it| it.origin() != session.client().origin());
+    if is_remote && series.can_raise_floor() {
+        trim_to_earlier_floor(session, &mut series, topic).await?;
+    }
+    Ok(())
 }
 
 /// A raise, or another region, may have given the topic more shards since it was looked up.
