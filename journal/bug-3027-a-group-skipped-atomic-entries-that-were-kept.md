@@ -6,7 +6,7 @@
 
 **The cause.** An entry's home was its lowest shard. The group had begun beyond the entry there, and took that for a commit. Uneven trims did the same, and `group skip` called such an entry committed.
 
-**The fix.** The home is the lowest shard on which the group began before the entry. Plans keep the start, so all members agree. A shard on which the start's own reader was given the entry is still its home, so a reset to a group's own bookmark does not give it again.
+**The fix.** The home is the lowest shard on which the group began before the entry. Plans keep the start, so all members agree. At first, a shard on which the start's own reader was given the entry stayed its home, which was BUG-3811.
 
 **The cost.** Plans carry the start. A group that an earlier release started has none, until it is reset.
 

@@ -1,15 +1,14 @@
-# BUG-3619: a large group takes over late if its leader dies too
+# BUG-3619: a large group took over late if its leader died too
 
-2027-01-09. Severity: low. Status: **open**.
+2027-01-09. Severity: low. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** In an independent test with 15 members, the leader died 2.8 s after the working member. That member's shards waited 6 s, in three rounds of three.
 
-**What happens.** In a group of over 12 members, if the leader dies about 3 s after a working member, that member's shards wait about 6 s, not 5.
+**Cause.** Members counted the dead one as heard until the last digest that vouched for it, and then waited a second or two for a leader that was dead too. Their plan could also give the shards to that leader.
 
-**How to avoid it.** Allow for it. Nothing is lost.
+**Fix.** A digest says how long each unheard member has been silent. Nobody waits for a leader whose digests have stopped, beyond the random delay that keeps plans apart.
+And neither that leader nor a member that has missed two heartbeats gains a shard, if another can.
 
-**How it showed.** An independent test of groups saw it in three rounds of three, with 15 members.
+**A wrong guess.** Better times in the digest were not enough, since a member suspects nobody until it reads the log again.
 
-**Cause,** from reading. The leader counts a member as heard at each digest, up to 1.2 s after its death. The session's 3 s, an echo, and the patience with the dead leader come on top.
-
-**Test.** `members/a_large_group_takes_over_late_if_its_leader_dies_too.py` in `testing/reproductions`. No fix has been tried.
+**Test.** `a_large_group_takes_over_within_five_seconds_though_its_leader_dies_meanwhile`.

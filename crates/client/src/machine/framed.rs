@@ -1,10 +1,10 @@
 //! A bookmark inside a group's or a snapshot's record.
 
-use sennit_wire::{Bookmark, Decoder, Encoder, MAX_TOPIC_SHARDS, Malformed, Wire};
+use sennit_wire::{Bookmark, Decoder, Encoder, MAX_GROUP_SHARDS, Malformed, Wire};
 
-/// A token can write any record, so these bound the memory that one takes: about 1 MiB for each bookmark.
-pub const MAX_STORED_PLACES: usize = MAX_TOPIC_SHARDS as usize;
-const MAX_STORED_RANGES: usize = 4 * MAX_STORED_PLACES;
+/// A token can write any record, so these bound the memory that one takes: about 4 MiB for each bookmark.
+/// Each of a group's shards can have a place of its own, and rival raises can take it past its limit.
+pub const MAX_STORED_PLACES: usize = 2 * MAX_GROUP_SHARDS as usize;
 
 /// A bookmark with its length. Its last fields are optional, so it cannot otherwise be followed by anything.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,9 +13,14 @@ pub struct Framed(pub Bookmark);
 impl Framed {
     /// Whether a record with this bookmark can be read back.
     pub fn fits(bookmark: &Bookmark) -> bool {
+        Self::fits_in(bookmark, MAX_STORED_PLACES)
+    }
+
+    /// The same for a record that allows only so many places.
+    pub fn fits_in(bookmark: &Bookmark, places: usize) -> bool {
         let parts = &bookmark.ahead.0;
         let ranges = bookmark.shards.len() + parts.iter().map(|part| part.shards.len()).sum::<usize>();
-        parts.len() <= MAX_STORED_PLACES && ranges <= MAX_STORED_RANGES
+        parts.len() <= places && ranges <= 4 * places
     }
 }
 

@@ -121,7 +121,9 @@ impl Permissions<'_> {
     fn may_create(&self, topic: &NewTopic) -> bool {
         let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
         let Grants { append, read, trim, admin } = &self.0.grants;
-        let may_read = topic.group_topics.iter().all(|it| read.contains_topic(*it));
+        // Naming a topic holds back its trims, so it takes all that a member needs.
+        let may_read_log = TopicId::of(&topic.name).is_ok_and(|log| read.contains_topic(log));
+        let may_read = topic.group_topics.iter().all(|it| may_read_log && read.contains_topic(*it));
         let is_granted = |topic| append.contains_topic(topic) && (!deletes || trim.contains_topic(topic));
         *admin || may_read && TopicId::of(&topic.name).is_ok_and(is_granted)
     }

@@ -101,13 +101,87 @@ fn an_atomic_entry_does_not_come_again_from_a_shard_that_is_behind_its_home() {
     let (mut world, process) = start(2);
     run(&mut world, &process, async |client| {
         let shards: Vec<_> = orders(&client).await.shards().collect();
-        let behind = read_all(&client, shards[1]).await.1;
+        let mut members = [join(&client, Start::Beginning).await, join(&client, Start::Beginning).await];
+        while members.iter().any(|it| it.shards().len() != 1) {
+            client.describe_group("billing").await.unwrap();
+        }
+        members.sort_by_key(Member::shards);
         client.session().append_atomic(&shards, "had").await.unwrap();
-        let ahead = read_all(&client, shards[0]).await.1;
         client.session().append(shards[1], "new").await.unwrap();
-        let mut member = join(&client, Start::Bookmark(Bookmark::join([&ahead, &behind]).unwrap())).await;
+        assert_eq!(members[0].next().await.unwrap().unwrap().data, "had");
+        members[0].commit().await.unwrap();
+        for member in &mut members {
+            member.leave().await;
+        }
+        let mut member = join(&client, Start::Beginning).await;
         assert_eq!(client.describe_group("billing").await.unwrap().lag_entries, 2);
         assert_eq!(member.next().await.unwrap().unwrap().data, "new");
+    });
+}
+
+/// BUG-3811.
+#[test]
+fn a_group_from_a_joined_bookmark_gets_an_atomic_entry_that_any_shard_has_yet_to_have() {
+    for ahead in 0..2 {
+        let (mut world, process) = start(2);
+        run(&mut world, &process, async move |client| {
+            let shards: Vec<_> = orders(&client).await.shards().collect();
+            let behind = read_all(&client, shards[1 - ahead]).await.1;
+            client.session().append_atomic(&shards, "transfer").await.unwrap();
+            let joined = Bookmark::join([&read_all(&client, shards[ahead]).await.1, &behind]).unwrap();
+            client.session().append(shards[0], "later").await.unwrap();
+            let mut member = join(&client, Start::Bookmark(joined)).await;
+            assert_eq!(member.next().await.unwrap().unwrap().data, "transfer");
+        });
+    }
+}
+
+/// BUG-3812.
+#[test]
+fn a_group_stores_a_place_for_each_shard_that_it_may_have_and_refuses_a_start_that_it_cannot_store() {
+    for (count, fits) in [(2, true), (5, false)] {
+        let (mut world, process) = start(1);
+        run(&mut world, &process, async move |client| {
+            let (session, mut topics) = (client.session(), Vec::new());
+            for number in 0..count {
+                topics.push(client.create_topic(&format!("topic-{number}"), 1).await.unwrap());
+            }
+            let first = session.append(&topics[0], "first").await.unwrap();
+            let shards =
+                topics.iter().flat_map(|it| (0..sennit_wire::MAX_TOPIC_SHARDS).map(|n| it.id().shard(n)));
+            let mut part = sennit_wire::BookmarkPart::default();
+            part.began[EAST] = first;
+            let parts = shards.map(|shard| {
+                part.began[EAST] = part.began[EAST].just_before();
+                part.on(vec![(shard, shard)])
+            });
+            let uneven = Start::Bookmark(Bookmark::from_parts(client.cluster().id, parts).unwrap());
+            let from = |start| GroupOptions { start, ..GroupOptions::default() };
+            let mut member = session.join_group("old", &topics, from(Start::End)).await.unwrap();
+            let expected = if fits { Ok(()) } else { Err(GroupError::BadTopics) };
+            assert_eq!(client.reset_group("old", uneven.clone()).await, expected);
+            assert_eq!(client.describe_group("old").await.unwrap().lag_entries, u64::from(fits));
+            assert_eq!(session.join_group("new", &topics, from(uneven)).await.map(drop), expected);
+            if fits {
+                assert_eq!(member.next().await.unwrap().unwrap().stamp, first);
+                member.commit().await.unwrap();
+                assert_eq!(client.describe_group("old").await.unwrap().lag_entries, 0);
+            }
+        });
+    }
+}
+
+/// BUG-3815.
+#[test]
+fn a_join_that_names_the_wrong_topic_leaves_no_mark_in_the_catalogue() {
+    let (mut world, process) = start(1);
+    run(&mut world, &process, async |client| {
+        join(&client, Start::Beginning).await.leave().await;
+        let before = client.describe_topic("_group.billing").await.unwrap();
+        let ledger = client.create_topic_with("ledger", 1, sennit::Retain::Forever).await.unwrap();
+        let joined = client.session().join_group("billing", &ledger, GroupOptions::default()).await;
+        assert_eq!(joined.map(drop), Err(GroupError::OtherTopic("orders".into())));
+        assert_eq!(client.describe_topic("_group.billing").await, Ok(before));
     });
 }
 
@@ -632,5 +706,19 @@ fn a_member_that_has_ended_does_not_deny_a_commit_whose_outcome_was_unknown() {
         member.leave().await;
         assert_eq!(read_all(&client, RESULTS).await.0, ["result"]);
         assert!(is_unknown(member.commit_with([RESULTS], "result").await), "a stored commit was denied");
+    });
+}
+
+#[test]
+fn a_dropped_commit_can_be_repeated_after_its_results_topic_is_raised() {
+    let (mut world, process, mut member) = member_with_an_order(Until::Forever);
+    run(&mut world, &process, async move |client| {
+        let before = client.create_topic("invoices", 1).await.unwrap();
+        assert!(member.commit_with([&before], "invoice").now_or_never().is_none());
+        let after = client.resize_topic("invoices", 64).await.unwrap();
+        let stamp = member.commit_with([&after], "invoice").await.unwrap();
+        let mut reader = client.session().read([&after], Start::Beginning, Until::End).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().stamp, stamp);
+        assert!(reader.next().await.is_none());
     });
 }

@@ -114,6 +114,14 @@ impl Shop {
         self.run(region, async |client| client.describe_group("pay").await.unwrap())
     }
 
+    fn trim_all(&mut self, region: Origin) {
+        self.run(region, async |client| {
+            let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
+            let end = session.read([&orders], Start::End, Until::End).await.unwrap().bookmark();
+            session.trim([&orders], &end).await.unwrap();
+        });
+    }
+
     /// Returns the groups that the trim stopped at.
     fn trim_behind_a_snapshot(&mut self, region: Origin) -> Result<Vec<String>, SnapshotError> {
         self.run(region, async |client| {

@@ -178,3 +178,22 @@ fn a_large_group_goes_on_after_an_outage_that_outlasts_its_clients_timeout() {
     factory.assert_is_shared_by(14);
     factory.assert_each_is_done_once_in_order();
 }
+
+/// BUG-3619.
+#[test]
+fn a_large_group_takes_over_within_five_seconds_though_its_leader_dies_meanwhile() {
+    for between_ms in [1500, 2400, 2800] {
+        let mut factory = Factory::open(1, 16);
+        factory.trade(4);
+        factory.assert_is_shared_by(16);
+        let members = factory.describe().members;
+        let dead = [&members[15], &members[0]];
+        for (member, then_ms) in dead.into_iter().zip([between_ms, 5000 - between_ms]) {
+            factory.world.kill_client(factory.workers.borrow()[&member.id]);
+            factory.world.run_for(Duration::from_millis(then_ms));
+        }
+        let mut owners = factory.describe().members;
+        owners.retain(|it| it.shards.iter().any(|shard| dead[0].shards.contains(shard)));
+        assert!(owners.iter().all(|it| dead.iter().all(|dead| dead.id != it.id)), "{between_ms}: {owners:?}");
+    }
+}

@@ -9,6 +9,7 @@ use super::log::{MemberId, Owners};
 pub fn assign_classes(
     owners: &Owners,
     live: &[MemberId],
+    late: &[MemberId],
     shards: &[Shard],
     stride: u32,
     givers: &[MemberId],
@@ -18,7 +19,7 @@ pub fn assign_classes(
     let lowest =
         |own: &[Shard]| Vec::from_iter(own.iter().copied().filter(|it| *it <= shards[stride as usize - 1]));
     let owners = owners.iter().map(|(id, own)| (*id, lowest(own))).collect();
-    let mut next = assign(&owners, live.iter().copied(), lowest(shards).into_iter(), givers);
+    let mut next = assign(&owners, live.iter().copied(), late, lowest(shards).into_iter(), givers);
     for own in next.values_mut() {
         *own = own.iter().flat_map(|first| &classes[first.number() as usize]).copied().collect();
         own.sort_unstable();
@@ -28,9 +29,12 @@ pub fn assign_classes(
 
 /// Gives every shard that no live member owns to the live members with the fewest. Of the other shards, only those of
 /// `givers` move, since only their owner knows when it has no uncommitted work on them.
+///
+/// Those that are `late` with a heartbeat, ascending, may be dead too. They gain no shard if another member can.
 fn assign(
     owners: &Owners,
     live: impl Iterator<Item = MemberId>,
+    late: &[MemberId],
     shards: impl Iterator<Item = Shard>,
     givers: &[MemberId],
 ) -> Owners {
@@ -39,7 +43,9 @@ fn assign(
     owned.sort_unstable();
     let mut free: Vec<_> = shards.filter(|shard| owned.binary_search(shard).is_err()).collect();
     let mut counts: Vec<_> = next.values().map(Vec::len).collect();
-    let fewest = |counts: &[usize]| (0..counts.len()).min_by_key(|member| counts[*member]);
+    let is_late = Vec::from_iter(next.keys().map(|id| late.binary_search(id).is_ok()));
+    let fewest =
+        |counts: &[usize]| (0..counts.len()).min_by_key(|member| (is_late[*member], counts[*member]));
     for _ in &free {
         fewest(&counts).into_iter().for_each(|member| counts[member] += 1);
     }
@@ -70,7 +76,7 @@ mod tests {
         for _ in 0..500 {
             let live: Vec<_> = (0..16).filter(|id| *id == 0 || random.bool()).map(MemberId).collect();
             for giver in live.iter().cycle().take(3 * live.len()) {
-                let next = assign(&owners, live.iter().copied(), shards(), &[*giver]);
+                let next = assign(&owners, live.iter().copied(), &[], shards(), &[*giver]);
                 for id in live.iter().filter(|id| *id != giver) {
                     assert!(owners.get(id).into_iter().flatten().all(|shard| next[id].contains(shard)));
                 }

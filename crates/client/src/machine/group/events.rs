@@ -7,8 +7,8 @@ use sennit_wire::Time;
 use super::home::{Claim, Home};
 use super::log::{GroupEvent, GroupState, MAX_MEMBERS, MemberId, RECORDS_PER_POLL};
 use super::{Delivered, HEARTBEAT_INTERVAL, Input, MemberCore, SESSION_TIMEOUT};
+use crate::GroupError;
 use crate::machine::{ClientCore, Start};
-use crate::{GroupError, Topic};
 
 impl MemberCore {
     pub(super) fn read_log(
@@ -120,8 +120,10 @@ impl MemberCore {
         let former = std::mem::replace(&mut self.known_owners, owners);
         self.has_joined |= members.contains(&self.id);
         self.former_ids.retain(|id| members.contains(id));
-        // The group has its places, so this is of no more use. As a bookmark, it can take megabytes.
-        self.options.start = Start::Beginning;
+        // The group has its places, so a bookmark is of no more use, and it can take megabytes.
+        if matches!(self.options.start, Start::Bookmark(_)) {
+            self.options.start = Start::Beginning;
+        }
         // A member that the plan leaves out has left or was taken for dead. If it is alive, it will be heard again.
         // In a large group, one that was in no plan is waiting for the leader.
         let is_large = self.is_large();
@@ -160,16 +162,8 @@ impl MemberCore {
     }
 
     pub(super) fn checked_state(&self) -> Result<Option<&GroupState>, GroupError> {
+        self.log.state.iter().try_for_each(|state| state.check_topics(&self.topics))?;
         match &self.log.state {
-            Some(state) if state.topics != self.topics.names() => {
-                let planned = state.topic_ids();
-                let is_later =
-                    |own: &&Topic| planned.iter().any(|(name, id)| *name == own.name() && *id != own.id());
-                Err(match self.topics.topics().find(is_later) {
-                    Some(topic) => GroupError::TopicDeleted(topic.name().into()),
-                    None => GroupError::OtherTopic(Vec::from_iter(planned.iter().map(|it| it.0)).join(",")),
-                })
-            }
             Some(state) if self.options.order.is_some_and(|order| order != state.terms.order) => {
                 Err(GroupError::OtherOrder(state.terms.order))
             }

@@ -40,8 +40,8 @@ struct Digest {
     /// The log has no news after the first place, up to the second.
     quiet_since: PerOrigin<Stamp>,
     as_of: Framed,
-    /// It vouches that the other members are alive.
-    unheard: Vec<MemberId>,
+    /// For how many milliseconds. It vouches that the other members are alive.
+    unheard: BTreeMap<MemberId, u64>,
 }
 
 pub(super) struct Leadership {
@@ -115,11 +115,21 @@ impl MemberCore {
 
     /// Whether the group is large, and another member leads it.
     pub(super) fn has_other_leader(&self) -> bool {
+        self.is_large() && self.leader().is_some_and(|id| id != self.id)
+    }
+
+    fn leader(&self) -> Option<MemberId> {
         let is_live = |id: &&MemberId| {
             **id == self.id || self.heard_at.get(id).is_some_and(|at| self.echoed_at - *at < SESSION_TIMEOUT)
         };
         let owners = self.log.state.iter().flat_map(|state| state.owners.keys());
-        self.is_large() && owners.chain(self.heard_at.keys()).find(is_live).is_some_and(|id| *id != self.id)
+        owners.chain(self.heard_at.keys()).find(is_live).copied()
+    }
+
+    /// The leader, if this member reads its digests, and those have stopped.
+    pub(super) fn silent_leader(&self, now: Time) -> Option<MemberId> {
+        let Leadership { digests, digest_at, .. } = &self.leadership;
+        self.leader().filter(|_| digests.is_some() && now - *digest_at >= DIGEST_TIMEOUT)
     }
 
     /// Notes that the last record was more than a heartbeat, a commit or a repeated plan.
@@ -132,12 +142,14 @@ impl MemberCore {
     /// Whether it may write the plan that it wants now. If not, it asks the leader for `wish`, or reviews again later.
     pub(super) fn takes_turn_to_plan(&mut self, now: Time, wish: Option<Wish>) -> bool {
         let (is_led, is_large) = (self.has_other_leader(), self.is_large());
+        let for_leader = if self.silent_leader(now).is_some() { Duration::ZERO } else { LEADER_PATIENCE };
         let leadership = &mut self.leadership;
-        let patience = LEADER_PATIENCE + LEADER_PATIENCE * (self.id.0 % 256) as u32 / 256;
+        let patience = for_leader + LEADER_PATIENCE * (self.id.0 % 256) as u32 / 256;
         if is_led && now < *leadership.patient_until.get_or_insert(now + patience) {
             if leadership.wish.map(|(wish, _)| wish) != wish {
                 leadership.wish = wish.map(|wish| (wish, None));
             }
+            leadership.review_at = leadership.patient_until;
             return false;
         } else if is_large && now < self.planned_at + PLAN_SPACING {
             leadership.review_at = Some(self.planned_at + PLAN_SPACING);
@@ -161,6 +173,8 @@ impl MemberCore {
         if !may_pass_over {
             self.leadership.digests.take().inspect(|digests| digests.close(client));
             return self.log.resume();
+        } else if self.leadership.digests.is_none() {
+            self.leadership.digest_at = now;
         }
         loop {
             let shard = self.leadership.topic.id().shard(GROUP_SHARDS - 1);
@@ -194,8 +208,15 @@ impl MemberCore {
         self.log.pause_at(client, digest.as_of.0);
         let owners = &self.log.state.as_ref().expect("it is a member").owners;
         self.heard_at.retain(|id, _| owners.contains_key(id));
-        let heard = self.heard_at.iter_mut().filter(|(id, _)| digest.unheard.binary_search(id).is_err());
-        heard.for_each(|(_, at)| *at = now);
+        for (id, at) in &mut self.heard_at {
+            // Earlier digests vouched for it after it fell silent. But the leader may be the slow one, so none makes it dead.
+            let silence = digest
+                .unheard
+                .get(id)
+                .map(|ms| Duration::from_millis(*ms).min(DIGEST_TIMEOUT + HEARTBEAT_INTERVAL));
+            *at =
+                silence.map_or(now, |silence| Time(now.0.saturating_sub(silence.as_nanos() as u64)).min(*at));
+        }
     }
 
     /// Loads the log afresh, if the member needs places that it has passed over.
@@ -265,7 +286,11 @@ impl MemberCore {
             return waker.wake_by_ref();
         }
         let shard = topic.id().shard(GROUP_SHARDS - 1);
-        let unheard = self.heard_at.iter().filter(|(_, at)| now - **at >= DIGEST_TIMEOUT).map(|(id, _)| *id);
+        let unheard = self
+            .heard_at
+            .iter()
+            .filter(|(_, at)| now - **at >= DIGEST_TIMEOUT)
+            .map(|(id, at)| (*id, (now - *at).as_millis() as u64));
         let digest = Digest {
             quiet_since: quiet_since.0,
             as_of: Framed(self.log.bookmark()),

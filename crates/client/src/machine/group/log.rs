@@ -17,7 +17,8 @@
 //! Plans and commits of an earlier generation, which another region can still send,
 //! move no place. But after a reset, their claims and their overlaps still count.
 //!
-//! Regions that create a group in a split may give it different topics. The list of names that sorts first wins, and the other's plans are ignored.
+//! Regions that create a group in a split may give it different topics. The list of names that sorts first wins.
+//! On the topics that both have, the other's start counts, and its work is reported and done again.
 //!
 //! A member's token can append anything here, and nodes and operators' commands read it. So a record counts only if it
 //! [is sound](Assignment::is_sound), which also bounds the state. Any other is passed over. Nodes take a plan only
@@ -25,7 +26,7 @@
 //!
 //! See journal/110, 119 and 182.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::task::{Poll, Waker, ready};
 use std::time::SystemTime;
@@ -39,11 +40,12 @@ use sennit_wire::{
 
 use super::PLAN_TAG;
 use super::commit_header::Commit;
+use super::gap::Gap;
 use super::home::{Claim, Home};
 use super::lazy_reader::LazyReader;
 use super::places::{Places, StartId};
 use super::progress::{Progress, StoredProgress};
-use super::subscription::{parse_topics, plain_names, possible_shards};
+use super::subscription::{Subscription, parse_topics, plain_names, possible_shards};
 use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, SessionState, Start, Until};
 use crate::{GroupError, ReadError, Topic, metadata};
@@ -150,7 +152,7 @@ pub struct Assignment {
     pub owners: Vec<(MemberId, Ranges)>,
     /// The place of every shard that the topics could have, in its region.
     pub places: Framed,
-    /// `places` covers the group's log up to here, so a newcomer need read nothing earlier.
+    /// `places` covers the group's log up to here, but for its [gap](super::gap). So a newcomer need read nothing earlier.
     pub as_of: Framed,
     /// None in a plan that was stored before release 0.5.
     pub terms: Trailing<Option<Terms>>,
@@ -170,6 +172,7 @@ struct Summary {
     progress: StoredProgress,
     resets: Resets,
     rosters: BTreeMap<Origin, Roster>,
+    gap: Gap,
 }
 
 /// The members in another region's last plan.
@@ -219,17 +222,26 @@ impl Assignment {
         self.appendix.0.summary.0.as_ref()
     }
 
+    fn gap(&self) -> Gap {
+        self.summary().map(|it| it.gap).unwrap_or_default()
+    }
+
     fn terms(&self, stamp: Stamp) -> Terms {
         self.terms.0.clone().unwrap_or_else(|| Terms::implied(stamp, self.places.0.clone()))
     }
 
     /// Its record, which is appended only if no other plan has come since it was made. One that settles the
     /// `current` claim is leased, as a commit is, since a rival region may be waiting to settle its own.
-    pub fn into_append(self, current: Option<Claim>) -> (GroupRecord, Conditions) {
+    ///
+    /// It fails if readers would pass over the record for its many places.
+    pub fn into_append(self, current: Option<Claim>) -> Result<(GroupRecord, Conditions), GroupError> {
+        if !Framed::fits(&self.places.0) {
+            return Err(GroupError::BadTopics);
+        }
         let conditions = Conditions::new().tag(PLAN_TAG).unless_changed(&self.as_of.0);
         let conditions =
             if current.is_some_and(Claim::is_requested) { conditions.leased() } else { conditions };
-        (GroupRecord::Assignment(Box::new(self)), conditions)
+        Ok((GroupRecord::Assignment(Box::new(self)), conditions))
     }
 
     /// Whether it is for a log that is one of these shards.
@@ -321,7 +333,9 @@ impl GroupState {
             Some(summary) => (load(&summary.progress), summary.resets),
             None => {
                 let start = plan.terms.0.as_ref().and_then(|terms| terms.legacy_start(&plan.places.0));
-                (load(&StoredProgress::legacy(topics.clone(), start)), Resets::default())
+                let mut progress = load(&StoredProgress::legacy(start));
+                progress.assume_legacy_starts(plan.as_of.0.lowest_place().iter().map(|(region, _)| region));
+                (progress, Resets::default())
             }
         };
         Self { notes: plan.notes().clone(), resets, ..Self::new(&plan.topics, progress, terms) }
@@ -375,6 +389,28 @@ impl GroupState {
         }
     }
 
+    /// Takes in a group of the same name whose list of topics lost. Its work counts for nothing, since its atomic entries had
+    /// other homes.
+    fn merge_loser(&mut self, loser: &Self, region: Origin, time_ms: u64) {
+        let (row, mut start) = (loser.progress.row_of(region), self.progress.row().start_places().bookmark());
+        let (from, reached) = (row.start_places().bookmark(), row.places().bookmark());
+        let common = difference(&from.shards, &difference(&from.shards, &start.shards));
+        let Some(reached) = reached.split_ranges(&common).ok().filter(|_| !loser.terms.claim.is_creating())
+        else {
+            return;
+        };
+        self.terms.note_overlap(
+            loser.terms.claim.other_home(region).unwrap_or(region),
+            &from,
+            &reached,
+            time_ms,
+        );
+        start.rewind_to(&from);
+        let earlier =
+            self.progress.restarted(parse_topics(&self.topics).expect("the names are sound"), &start);
+        self.progress.merge(self.terms.claim, earlier, self.terms.claim);
+    }
+
     /// Where a member in this region goes on from.
     pub fn places(&self) -> &Places {
         self.progress.row().places()
@@ -387,6 +423,19 @@ impl GroupState {
     /// The names of its topics, with their ids. A topic that has such a name now may be another.
     pub fn topic_ids(&self) -> Vec<(&str, TopicId)> {
         plain_names(&self.topics).zip(parse_topics(&self.topics).expect("the names are sound")).collect()
+    }
+
+    /// Whether a member may name these.
+    pub fn check_topics(&self, named: &Subscription) -> Result<(), GroupError> {
+        if self.topics == named.names() {
+            return Ok(());
+        }
+        let planned = self.topic_ids();
+        let is_later = |own: &&Topic| planned.iter().any(|(name, id)| *name == own.name() && *id != own.id());
+        Err(match named.topics().find(is_later) {
+            Some(topic) => GroupError::TopicDeleted(topic.name().into()),
+            None => GroupError::OtherTopic(Vec::from_iter(planned.iter().map(|it| it.0)).join(",")),
+        })
     }
 
     /// The skipped entries that this region has yet to pass, with their home shards.
@@ -418,6 +467,11 @@ pub struct GroupLog {
     /// Whether it had to go by `life`, which is what the catalogue says of the group.
     pub has_used_life: bool,
     life: GroupLife,
+    gap: Gap,
+    /// The last plan's author lacked records that this has read.
+    pub can_fill_gap: bool,
+    /// How many regions there were when it last read.
+    regions: u8,
     session: SessionState,
     shard: Shard,
     feed: LazyReader,
@@ -453,6 +507,16 @@ enum LoadStage {
         /// The last plan or deletion among them.
         found: Option<(GroupRecord, Stamp)>,
     },
+    /// Finds out whether this region has any of the records in the gap of the last plan, which is as of this place.
+    Probing(Box<Bookmark>),
+    /// It has, so this reads all that is left before it replays from there.
+    Recalling {
+        as_of: Box<Bookmark>,
+        /// The regions of which it has read a plan. Any other's commit may be under a claim that it does not know.
+        planners: BTreeSet<Origin>,
+    },
+    /// Finds how far retention has gone, and replays from there.
+    PassingExpired,
     Replaying,
     /// Reads all that is left, since some of what follows the last plan has expired.
     Salvaging {
@@ -474,6 +538,9 @@ impl GroupLog {
             has_expired: false,
             has_used_life: false,
             life: topic.group_life(),
+            gap: Gap::default(),
+            can_fill_gap: false,
+            regions: 0,
             session: session.clone(),
             shard,
             feed,
@@ -499,7 +566,12 @@ impl GroupLog {
             return Poll::Ready(Ok(()));
         }
         for _ in 0..RECORDS_PER_POLL {
+            if matches!(self.stage, LoadStage::Probing(_) | LoadStage::PassingExpired) {
+                let oldest = ready!(self.feed.poll_output(client, now, waker))?.bookmark();
+                self.handle_oldest(client, Gap::before(oldest.lowest_place()));
+            }
             let next = ready!(self.feed.poll(client, now, waker)).transpose();
+            self.regions = client.view.origins;
             match (&mut self.stage, next) {
                 (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
@@ -514,14 +586,34 @@ impl GroupLog {
                     let start = start_at(&plan.as_of.0, &self.feed);
                     (self.state, self.generation) =
                         (Some(GroupState::loaded_from(plan, client.view.origin, *stamp)), plan.generation);
-                    self.replay(client, start);
+                    self.gap = plan.gap();
+                    if self.gap.is_empty() {
+                        self.replay(client, Start::Bookmark(start));
+                    } else {
+                        self.probe(client, Box::new(start));
+                    }
                 }
                 (
                     LoadStage::Searching { found: Some((GroupRecord::Deletion(_, as_of), _)), .. },
                     Ok(None),
                 ) => {
                     let start = start_at(&as_of.0, &self.feed);
-                    self.replay(client, start);
+                    self.replay(client, Start::Bookmark(start));
+                }
+                (LoadStage::Recalling { planners, .. }, Ok(Some(entry))) => {
+                    if matches!(decode(&entry), Some(GroupRecord::Assignment(_))) {
+                        planners.insert(entry.origin());
+                    }
+                    if planners.contains(&entry.origin()) {
+                        self.apply(client.view.origin, &entry);
+                    }
+                }
+                (LoadStage::Recalling { as_of, .. }, Ok(None)) => {
+                    let start = Start::Bookmark(*as_of.clone());
+                    self.replay(client, start)
+                }
+                (LoadStage::Recalling { .. }, Err(ReadError::Trimmed { .. })) => {
+                    self.search(client, Some(FIRST_SEARCH_RECORDS))
                 }
                 (&mut LoadStage::Searching { wanted: Some(wanted), read, .. }, Ok(None))
                     if read == wanted =>
@@ -552,12 +644,15 @@ impl GroupLog {
                     if start.is_some() {
                         self.apply(client.view.origin, &entry);
                     }
+                    if let Some(GroupRecord::Assignment(plan)) = start {
+                        self.gap.widen(&plan.gap());
+                    }
                 }
                 (LoadStage::Salvaging { covered }, Ok(None)) => {
                     let is_deleted = self.life.is_deleted() && self.state.is_none();
                     let start = match covered {
                         _ if is_deleted => Start::Oldest,
-                        Some(covered) => start_at(covered, &self.feed),
+                        Some(covered) => Start::Bookmark(start_at(covered, &self.feed)),
                         None => Start::Beginning,
                     };
                     self.replay(client, start)
@@ -566,11 +661,12 @@ impl GroupLog {
                     if self.tolerance >= Tolerance::Expiry =>
                 {
                     self.has_expired = true;
-                    self.replay(client, Start::Oldest)
+                    self.replay(client, Start::Oldest);
+                    self.stage = LoadStage::PassingExpired
                 }
                 // A later plan has all that the lost records said. If there is none, the replay meets them again.
                 (stage, Err(ReadError::Damaged { resume_at: Some(stamp), .. }))
-                    if (matches!(stage, LoadStage::Searching { .. })
+                    if (matches!(stage, LoadStage::Searching { .. } | LoadStage::Recalling { .. })
                         || self.tolerance == Tolerance::Loss)
                         && !self.resumed_at.contains(&stamp) =>
                 {
@@ -617,6 +713,7 @@ impl GroupLog {
             ))
         });
         let as_of = match last_start {
+            Some((GroupRecord::Assignment(plan), _)) if !plan.gap().is_empty() => return false,
             Some((GroupRecord::Assignment(plan), stamp)) => {
                 (self.state, self.generation) =
                     (Some(GroupState::loaded_from(&plan, here, stamp)), plan.generation);
@@ -652,6 +749,7 @@ impl GroupLog {
             return Poll::Pending;
         }
         let entry = ready!(self.feed.poll(client, now, waker)).expect("a follower ends only with an error");
+        self.regions = client.view.origins;
         Poll::Ready(entry.map(|entry| self.apply(client.view.origin, &entry)))
     }
 
@@ -724,6 +822,24 @@ impl GroupLog {
         (self.stage, self.has_used_life) = (LoadStage::Salvaging { covered: None }, true);
     }
 
+    fn probe(&mut self, client: &mut ClientCore, as_of: Box<Bookmark>) {
+        self.read(client, Start::Oldest);
+        (self.stage, self.resumed_at) = (LoadStage::Probing(as_of), Vec::new());
+    }
+
+    /// Goes on, now that it knows what has `expired` in this region.
+    fn handle_oldest(&mut self, client: &mut ClientCore, expired: Gap) {
+        match std::mem::replace(&mut self.stage, LoadStage::Replaying) {
+            LoadStage::Probing(as_of) if self.gap.exceeds(&expired) => {
+                self.gap.narrow(&expired, as_of.lowest_place());
+                self.stage = LoadStage::Recalling { as_of, planners: BTreeSet::new() };
+                self.state = None;
+            }
+            LoadStage::Probing(as_of) => self.replay(client, Start::Bookmark(*as_of)),
+            _ => self.gap.widen(&expired),
+        }
+    }
+
     fn replay(&mut self, client: &mut ClientCore, start: Start) {
         self.read(client, start);
         (self.stage, self.resumed_at) = (LoadStage::Replaying, Vec::new());
@@ -739,8 +855,9 @@ impl GroupLog {
         let event = match (entry.header(COMMIT_HEADER).and_then(Commit::parse), decode(entry)) {
             (Some(Commit { member, generation, start, place }), _) if generation == self.generation => {
                 if let Some(state) = &mut self.state {
-                    let start = start.unwrap_or_else(|| state.progress.legacy_start_in(entry.origin()));
-                    state.apply_commit(entry.origin(), start, &place);
+                    if let Some(start) = start.or_else(|| state.progress.legacy_start_in(entry.origin())) {
+                        state.apply_commit(entry.origin(), start, &place);
+                    }
                     state.terms.note_work(entry.origin(), &place, time_ms(entry));
                 }
                 GroupEvent::Heartbeat(member)
@@ -813,13 +930,17 @@ impl GroupLog {
     }
 
     fn apply_plan(&mut self, plan: &Assignment, here: Origin, entry: &Entry) -> GroupEvent {
-        self.state.take_if(|state| plan.topics < state.topics);
+        let loser = self.state.take_if(|state| plan.topics < state.topics);
         let planned = GroupState::of(plan, here, entry.stamp);
         let is_repeat = planned.terms.claim.other_home(entry.origin()).is_some();
         let state = self.state.get_or_insert_with(|| planned.clone());
         if state.topics != plan.topics {
-            return GroupEvent::Other;
+            state.merge_loser(&planned, entry.origin(), time_ms(entry));
+            return GroupEvent::Remote { region: entry.origin(), is_commit: false, is_plan: false };
         }
+        loser.inspect(|loser| state.merge_loser(loser, here, time_ms(entry)));
+        self.gap.narrow(&plan.gap(), plan.as_of.0.lowest_place());
+        self.can_fill_gap = plan.gap().exceeds(&self.gap);
         self.lacks_places &= !self.passed_to.as_ref().is_some_and(|place| plan.as_of.0.covers(place));
         let (GroupState { terms, progress, notes, .. }, former) = (planned, state.terms.claim);
         let is_current = !state.terms.claim.beats(terms.claim);
@@ -834,6 +955,9 @@ impl GroupLog {
             time_ms(entry),
         );
         if is_current || !terms.claim.is_creating() {
+            if plan.summary().is_none() {
+                state.progress.set_legacy_start(entry.origin(), progress.row().start());
+            }
             state.progress.merge(former, progress, terms.claim);
         }
         state.add_skips(notes.skips);
@@ -874,7 +998,7 @@ impl GroupLog {
         if generation <= self.generation {
             return None;
         }
-        (self.generation, self.lacks_places) = (generation, false);
+        (self.generation, self.lacks_places, self.gap) = (generation, false, Gap::default());
         self.state.take()
     }
 
@@ -883,9 +1007,9 @@ impl GroupLog {
         state.add_skips([]);
         let (mut terms, mut notes) = (state.terms, state.notes);
         notes.hosts.retain(|id, _| owners.contains_key(id));
-        let (places, progress) = state.progress.store(claim.home);
+        let (places, progress) = state.progress.store(claim.home, self.regions);
         terms.set_claim(claim, &places);
-        let summary = Summary { progress, resets: state.resets, rosters: state.rosters };
+        let summary = Summary { progress, resets: state.resets, rosters: state.rosters, gap: self.gap };
         Assignment {
             author,
             generation: self.generation,
@@ -905,7 +1029,9 @@ impl GroupLog {
         new.terms.restart_at(&new.places().bookmark());
         new.resets = Resets { count: old.resets.count.saturating_add(1), term: old.terms.claim.term };
         new.notes.hosts.clone_from(&old.notes.hosts);
-        let plan = self.plan(MemberId(0), new, old.terms.claim, &old.owners);
+        let mut plan = self.plan(MemberId(0), new, old.terms.claim, &old.owners);
+        // Its places replace any that the gap had.
+        plan.appendix.0.summary.0.iter_mut().for_each(|it| it.gap = Gap::default());
         Assignment { generation: self.generation + 1, ..plan }
     }
 
@@ -917,10 +1043,10 @@ impl GroupLog {
 }
 
 /// A forged anchor may be one that no replica can ever judge. Those of the search are true, and at or beyond the place.
-fn start_at(as_of: &Bookmark, search: &LazyReader) -> Start {
+fn start_at(as_of: &Bookmark, search: &LazyReader) -> Bookmark {
     let (mut place, read) = (as_of.parts().remove(0), search.bookmark().expect("the search has ended"));
     place.anchors = read.anchors.0;
-    Start::Bookmark(Bookmark::new(as_of.cluster, place))
+    Bookmark::new(as_of.cluster, place)
 }
 
 /// The topics that a payload would give a group, if it is a plan for a log that is one of these shards.
@@ -998,7 +1124,11 @@ mod tests {
         };
         let (claim, mut progress) = (Claim::first(east), Progress::new(east, vec![topic], &place(2)));
         progress.merge(claim, GroupState::of(&plan, east, stamp(7)).progress, Claim::first(far));
-        let (old, new) = (progress.legacy_start_in(far), progress.row().start());
+        // An old plan of east's comes next.
+        let terms = Trailing(Some(Terms::new(Default::default(), claim, place(2))));
+        let easts = Assignment { places: Framed(place(2)), terms, ..plan };
+        progress.merge(claim, GroupState::of(&easts, east, Stamp::ZERO).progress, claim);
+        let (old, new) = (progress.legacy_start_in(far).unwrap(), progress.row().start());
         for (region, start, committed, reached) in [(far, old, 9, 2), (east, new, 5, 9)] {
             progress.row_for_commits(region, claim.home).advance(start, &place(committed));
             assert_eq!(progress.row().places().bookmark(), place(reached));

@@ -15,13 +15,9 @@ use crate::machine::Entry;
 
 const TOPIC_ROWS: usize = MAX_TOPIC_SHARDS as usize;
 
-/// A hash of the places at which a group started, by which a commit names them.
+/// A hash of a group's topics and the places at which it started, by which a commit names them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct StartId(pub u32);
-
-impl StartId {
-    pub const BEGINNING: Self = Self(0);
-}
 
 #[derive(Clone, Debug)]
 pub struct Places {
@@ -46,50 +42,54 @@ impl Places {
     }
 
     /// Commits store it, so it must never change. It hashes each place that differs from the one before, with its index.
-    /// How much of the place is a bound counts too, since that decides the [homes](Self::home_of).
     pub fn id(&self) -> StartId {
         let (mut changes, mut index, mut last) = (Vec::new(), 0, Default::default());
         for run in self.table.chunk_by(Arc::ptr_eq) {
-            if (run[0].place(), run[0].began) != last {
-                last = (run[0].place(), run[0].began);
+            if run[0].place() != last {
+                last = run[0].place();
                 changes.push((index, last));
             }
             index += run.len() as u64;
         }
-        if changes.is_empty() {
-            return StartId::BEGINNING;
-        }
-        let hash = digest::digest(&digest::SHA256, &changes.to_bytes());
-        StartId(u32::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer")).max(1))
+        let hash = digest::digest(&digest::SHA256, &(self.topics.clone(), changes).to_bytes());
+        StartId(u32::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer")))
     }
 
-    /// For each shard and origin, the earlier of two starts. It has only bounds, so it calls no entry done that either wants.
+    pub fn is_beginning(&self) -> bool {
+        self.table.chunk_by(Arc::ptr_eq).all(|run| run[0].place() == PerOrigin::default())
+    }
+
+    /// Whether it has come as far as `other` on every shard.
+    pub fn has_reached(&self, other: &Self) -> bool {
+        other.bookmark().parts().iter().all(|part| self.covers(part))
+    }
+
+    /// For each shard and origin, the earlier of two places.
     pub fn lowest(&self, other: &Self) -> Self {
         let mut lowest = self.bookmark();
         lowest.rewind_to(&other.bookmark());
-        let mut lowest = Self::new(self.topics.clone(), &lowest);
-        for run in lowest.table.chunk_by_mut(Arc::ptr_eq) {
-            let (began, anchors) = (run[0].place(), run[0].anchors);
-            run.fill(Arc::new(BookmarkPart { began, anchors, ..BookmarkPart::default() }));
-        }
-        lowest
+        Self::new(self.topics.clone(), &lowest)
     }
 
-    /// Moves on to `end`, for each shard and origin on which it has come to `start`. All three have the same topics.
+    /// Passes the work that a rival did from `start` to `end`, for each shard and origin on which it has come to that. These
+    /// places were reached from `own_start`. All four have the same topics.
     ///
-    /// An atomic entry that `start` counts as delivered on one shard was passed on its others, and not done. So every shard
-    /// must come as far as those entries go.
-    pub fn pass_over(&mut self, start: &Self, end: &Self) {
-        let mut delivered = PerOrigin::default();
-        start.table.chunk_by(Arc::ptr_eq).for_each(|run| delivered.merge(&run[0].delivered));
+    /// Where `own_start` is beyond the rival's end, the rival has left atomic entries undone that it passed on later shards.
+    /// They are due there, so those shards must first come as far as there can be one.
+    pub fn pass_over(&mut self, own_start: &Self, start: &Self, end: &Self) {
+        let mut undone = PerOrigin::<Stamp>::default();
         let mut first = 0;
         while first < self.table.len() {
-            let tables = [&self.table, &start.table, &end.table];
+            let tables = [&self.table, &own_start.table, &start.table, &end.table];
             let is_alike = |index: &usize| tables.iter().all(|it| Arc::ptr_eq(&it[first], &it[*index]));
             let next = first + (first..self.table.len()).take_while(is_alike).count();
             let (mut place, mut to) = (self.table[first].on(Vec::new()), end.table[first].on(Vec::new()));
             let (reached, mut needed) = (place.place(), start.table[first].place());
-            needed.merge(&delivered);
+            needed.merge(&undone);
+            let (began, done) = (own_start.table[first].place(), to.place());
+            for (origin, began) in began.iter().filter(|(origin, began)| done[*origin] < *began) {
+                undone[origin] = undone[origin].max(began);
+            }
             for (origin, from) in needed.iter() {
                 if reached[origin] < from {
                     (to.delivered[origin], to.began[origin], to.anchors[origin]) = Default::default();
@@ -137,11 +137,10 @@ impl Places {
     }
 
     /// The entry's **home shard**, in a group that started here. That is the lowest of its shards in the topics, but for those
-    /// on which the group began beyond it, as it does where that shard's copy was trimmed. Only its owner delivers the entry,
+    /// on which the group began beyond it, as it may from a trim or a joined bookmark. Only its owner delivers the entry,
     /// so an atomic entry comes to the group once (G4).
     pub fn home_of(&self, entry: &Entry) -> Option<Shard> {
-        let began_before = |start: &BookmarkPart| start.began[entry.origin()] < entry.stamp;
-        entry.shards().iter().copied().find(|shard| self.on(*shard).is_some_and(began_before))
+        entry.shards().iter().copied().find(|shard| self.is_before(entry.stamp, *shard))
     }
 
     /// Whether the shard is one of the topics', and its place has yet to pass the stamp.

@@ -4,6 +4,8 @@
 //!   entries since its own start. So work is kept as [`Stretch`]es, each with its start, and a commit names the one that it
 //!   extends. The group goes on from the lowest start, and passes over the other stretches as it comes to them.
 //! - In a group that runs in every region, one region's work is not another's. So each has a [`Row`] of stretches.
+//! - A region that is added may never have had the entries at its place. So its row can have a **floor**, below which it wants
+//!   nothing. That is no work, and counts for no other region.
 //!
 //! Merging is a union, so it can happen in any order. Every plan carries all of it, since a log is loaded from any region's plan.
 
@@ -44,14 +46,15 @@ impl Stretch {
 /// The work that counts in one region, or in all.
 #[derive(Clone, Debug)]
 pub struct Row {
-    /// It has the lowest start, and is the one that members extend.
+    /// It has the lowest start that the floor allows, and is the one that members extend.
     main: Stretch,
     rivals: Vec<Stretch>,
+    floor: Option<Places>,
 }
 
 impl Row {
     fn new(main: Stretch) -> Self {
-        Self { main, rivals: Vec::new() }
+        Self { main, rivals: Vec::new(), floor: None }
     }
 
     /// Where a member goes on from.
@@ -71,7 +74,19 @@ impl Row {
     pub fn unread_home(&self, entry: &Entry) -> Option<Shard> {
         let home = self.main.start.home_of(entry)?;
         let is_unread = self.places().is_before(entry.stamp, home);
-        (is_unread && !self.rivals.iter().any(|rival| rival.has(entry))).then_some(home)
+        (is_unread && !self.has_rival_done(entry)).then_some(home)
+    }
+
+    /// Whether the entry was committed from another start.
+    pub fn has_rival_done(&self, entry: &Entry) -> bool {
+        self.rivals.iter().any(|rival| rival.has(entry))
+    }
+
+    /// Whether that may be so of some that follow the places.
+    pub fn has_work_ahead(&self) -> bool {
+        self.rivals
+            .iter()
+            .any(|it| !self.places().has_reached(&it.reached) && !it.start.has_reached(&it.reached))
     }
 
     /// Takes in a commit. One whose start is unknown counts only once a plan brings its stretch.
@@ -94,29 +109,33 @@ impl Row {
         for stretch in [other.main].into_iter().chain(other.rivals) {
             match self.stretch_from(stretch.id) {
                 Some(known) => known.reached.advance_to(&stretch.reached.bookmark()),
-                None => self.add_rival(stretch),
+                None => self.rivals.push(stretch),
             }
         }
+        self.floor = self.floor.take().into_iter().chain(other.floor).reduce(|one, other| one.lowest(&other));
+        self.choose_main();
         self.pass_rivals();
         self.rivals.truncate(MAX_RIVALS);
     }
 
-    fn add_rival(&mut self, mut rival: Stretch) {
-        let start = self.main.start.lowest(&rival.start);
+    /// The choice depends only on the starts that it knows, so regions agree.
+    fn choose_main(&mut self) {
+        let mut start =
+            self.rivals.iter().fold(self.main.start.clone(), |lowest, it| lowest.lowest(&it.start));
+        self.floor.iter().for_each(|floor| start.advance_to(&floor.bookmark()));
         let id = start.id();
-        if id == rival.id {
-            std::mem::swap(&mut self.main, &mut rival);
+        if let Some(rival) = self.rivals.iter_mut().find(|it| it.id == id) {
+            std::mem::swap(&mut self.main, rival);
         } else if id != self.main.id {
             let lowest = Stretch { id, reached: start.clone(), start };
-            self.rivals.push(std::mem::replace(&mut self.main, lowest));
+            self.rivals.insert(0, std::mem::replace(&mut self.main, lowest));
         }
-        self.rivals.push(rival);
     }
 
     /// The end of one may be in another, so this goes round once for each.
     fn pass_rivals(&mut self) {
         for rival in self.rivals.iter().flat_map(|_| &self.rivals) {
-            self.main.reached.pass_over(&rival.start, &rival.reached);
+            self.main.reached.pass_over(&self.main.start, &rival.start, &rival.reached);
         }
     }
 }
@@ -132,8 +151,10 @@ pub struct Progress {
     /// The regions that have stored their own rows in a plan. Any other's row has all of `shared`, since a plan from before
     /// format 7 does not say whose work its places were.
     planners: BTreeSet<Origin>,
-    /// That of the plans from before format 7, whose commits name no start.
-    legacy_start: Option<StartId>,
+    /// How many regions there were when the group began to run in all, or was last reset. Zero if that is not known.
+    first_regions: u8,
+    /// What each region's commits from before format 7 count from, since they name no start.
+    legacy_starts: BTreeMap<Origin, StartId>,
 }
 
 /// What a plan has of its group's progress, besides the places of its own region.
@@ -142,8 +163,10 @@ pub struct StoredProgress {
     /// The start of those places. None is the beginning.
     start: Option<Framed>,
     others: Vec<StoredStretch>,
+    floors: BTreeMap<Origin, Framed>,
     planners: BTreeSet<Origin>,
-    legacy_start: Option<StartId>,
+    first_regions: u8,
+    legacy_starts: BTreeMap<Origin, StartId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -156,9 +179,8 @@ struct StoredStretch {
 
 impl StoredProgress {
     /// For a plan from before format 7. Its places count for every region that has yet to store a row.
-    pub fn legacy(topics: Vec<TopicId>, start: Option<Bookmark>) -> Self {
-        let id = start.as_ref().map_or(StartId::BEGINNING, |start| Places::new(topics, start).id());
-        Self { start: start.map(Framed), legacy_start: Some(id), ..Self::default() }
+    pub fn legacy(start: Option<Bookmark>) -> Self {
+        Self { start: start.map(Framed), ..Self::default() }
     }
 
     pub fn is_sound(&self) -> bool {
@@ -167,7 +189,9 @@ impl StoredProgress {
                 .others
                 .iter()
                 .filter_map(|it| it.row)
-                .chain(self.planners.iter().copied())
+                .chain(
+                    self.planners.iter().chain(self.floors.keys()).chain(self.legacy_starts.keys()).copied(),
+                )
                 .all(|it| usize::from(it.0) < MAX_ORIGINS)
     }
 }
@@ -180,7 +204,8 @@ impl Progress {
             shared: Row::new(Stretch::new(Places::new(topics, start), start)),
             own: BTreeMap::new(),
             planners: BTreeSet::new(),
-            legacy_start: None,
+            first_regions: 0,
+            legacy_starts: BTreeMap::new(),
         }
     }
 
@@ -192,36 +217,52 @@ impl Progress {
         places: &Bookmark,
         stored: &StoredProgress,
     ) -> Self {
-        let beginning = Places::beginning(places.cluster, topics);
-        let row = |start: &Option<Framed>, reached| {
-            let mut from = beginning.clone();
+        let at = |place: &Framed| Places::new(topics.clone(), &place.0);
+        let row = |region: Option<Origin>, start: &Option<Framed>, reached| {
+            let mut from = Places::beginning(places.cluster, topics.clone());
             start.iter().for_each(|start| from.advance_to(&start.0));
-            Row::new(Stretch::new(from, reached))
+            let floor = region.and_then(|region| stored.floors.get(&region)).map(at);
+            Row { floor, ..Row::new(Stretch::new(from, reached)) }
         };
         let authors = (home == Home::EveryRegion).then_some(author);
-        let mut rows = BTreeMap::from([(authors, row(&stored.start, places))]);
+        let mut rows = BTreeMap::from([(authors, row(authors, &stored.start, places))]);
         for other in &stored.others {
-            merge_into(rows.entry(other.row), row(&other.start, &other.reached.0));
+            merge_into(rows.entry(other.row), row(other.row, &other.start, &other.reached.0));
         }
         let shared = rows.remove(&None).unwrap_or_else(|| rows[&authors].clone());
         let own = rows.into_iter().filter_map(|(region, row)| Some((region?, row))).collect();
-        Self { here, shared, own, planners: stored.planners.clone(), legacy_start: stored.legacy_start }
+        Self {
+            here,
+            shared,
+            own,
+            planners: stored.planners.clone(),
+            first_regions: stored.first_regions,
+            legacy_starts: stored.legacy_starts.clone(),
+        }
     }
 
-    /// This region's places and all the rest, for a plan that gives the group this home.
-    pub fn store(mut self, home: Home) -> (Bookmark, StoredProgress) {
+    /// This region's places and all the rest, for a plan that gives the group this home, in a cluster of so many regions.
+    pub fn store(mut self, home: Home, regions: u8) -> (Bookmark, StoredProgress) {
         let authors = (home == Home::EveryRegion).then_some(self.here);
         match authors {
             Some(here) => _ = self.own_row(here),
             None => self.share_rows(),
         }
-        let start_of = |it: &Stretch| (it.id != StartId::BEGINNING).then(|| Framed(it.start.bookmark()));
+        let start_of = |it: &Stretch| (!it.start.is_beginning()).then(|| Framed(it.start.bookmark()));
         let planners = self.planners.iter().copied().chain(authors).collect();
+        let floor_of =
+            |(region, row): (&Origin, &Row)| Some((*region, Framed(row.floor.as_ref()?.bookmark())));
         let mut stored = StoredProgress {
             start: start_of(&self.row().main),
             others: Vec::new(),
+            floors: self.own.iter().filter_map(floor_of).collect(),
             planners,
-            legacy_start: self.legacy_start,
+            first_regions: if authors.is_some() && self.first_regions == 0 {
+                regions
+            } else {
+                self.first_regions
+            },
+            legacy_starts: self.legacy_starts.clone(),
         };
         let own = self.own.iter().map(|(region, row)| (Some(*region), row));
         for (region, row) in own.chain([(None, &self.shared)]) {
@@ -251,10 +292,32 @@ impl Progress {
         if home == Home::EveryRegion { self.own_row(region) } else { &mut self.shared }
     }
 
-    /// The start that a region's commit from before format 7 counts from.
-    pub fn legacy_start_in(&self, region: Origin) -> StartId {
+    /// Notes that this is all that a plan from before format 7 says, whose author had read these regions' records.
+    pub fn assume_legacy_starts(&mut self, regions: impl Iterator<Item = Origin>) {
+        self.legacy_starts = regions.map(|region| (region, self.shared.start())).collect();
+    }
+
+    /// A region's own plan replaces what was assumed of it.
+    pub fn set_legacy_start(&mut self, region: Origin, start: StartId) {
+        self.legacy_starts.insert(region, start);
+    }
+
+    /// The start that a region's commit from before format 7 counts from. None if that is in doubt.
+    pub fn legacy_start_in(&self, region: Origin) -> Option<StartId> {
         let row = self.row_of(region);
-        self.legacy_start.filter(|id| row.stretches().any(|it| it.id == *id)).unwrap_or(row.start())
+        self.legacy_starts.get(&region).copied().or(row.rivals.is_empty().then(|| row.start()))
+    }
+
+    /// Whether this region was added while the group ran in all, and has yet to begin.
+    pub fn may_set_floor(&self) -> bool {
+        (1..=self.here.0).contains(&self.first_regions)
+            && self.row().floor.is_none()
+            && self.shared.places().has_reached(self.row().places())
+    }
+
+    pub fn set_floor(&mut self, oldest: Places) {
+        let row = self.own_row(self.here);
+        row.merge(Row { floor: Some(oldest), ..Row::new(row.main.clone()) });
     }
 
     /// Makes all the work since the start one region's own. It had yet to hear that the group runs in every region.
@@ -271,8 +334,8 @@ impl Progress {
 
     /// Takes in a plan's progress. Each side comes with the claim that it was made under.
     pub fn merge(&mut self, mine: Claim, mut other: Self, theirs: Claim) {
-        let legacy_start = other.legacy_start.or(self.legacy_start);
-        (self.legacy_start, other.legacy_start) = (legacy_start, legacy_start);
+        other.legacy_starts.extend(&self.legacy_starts);
+        self.legacy_starts.clone_from(&other.legacy_starts);
         let (winner, loser) = if theirs.beats(mine) {
             std::mem::swap(self, &mut other);
             (theirs, mine)
@@ -285,6 +348,7 @@ impl Progress {
             other.own.retain(|region, _| other.planners.contains(region) || !self.planners.contains(region));
             self.planners.extend(&other.planners);
         }
+        self.first_regions = self.first_regions.max(other.first_regions);
         for (region, row) in other.own {
             merge_into(self.own.entry(region), row);
         }
@@ -321,8 +385,9 @@ impl Progress {
     /// With one home, what any region has done is done.
     pub fn share_rows(&mut self) {
         self.planners.clear();
+        self.first_regions = 0;
         for row in std::mem::take(&mut self.own).into_values() {
-            self.shared.merge(row);
+            self.shared.merge(Row { floor: None, ..row });
         }
     }
 }
@@ -354,7 +419,7 @@ mod tests {
             Progress::load(here, vec![topic], (author, claim.home), &places, &stored)
         };
         let old = |here, author, epoch| load(here, author, (place(epoch), StoredProgress::default()));
-        let upgraded = load(central, east, old(east, central, 5).store(claim.home));
+        let upgraded = load(central, east, old(east, central, 5).store(claim.home, 3));
         let mut plans = [old(central, east, 4), old(central, far, 9), upgraded];
         for _ in 0..plans.len() {
             plans.rotate_left(1);

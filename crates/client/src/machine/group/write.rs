@@ -9,6 +9,7 @@ use super::commit::CommitResult;
 use super::home::Claim;
 use super::lazy_reader::LazyReader;
 use super::log::{Assignment, GroupRecord, GroupState, Host, MAX_MEMBERS, MemberId, Owners, Wish};
+use super::places::Places;
 use super::progress::Progress;
 use super::takeover::RoundTrip;
 use super::terms::{GroupOrder, Terms};
@@ -17,7 +18,7 @@ use super::{
     PLAN_INTERVAL_RECORDS, PLAN_INTERVAL_RECORDS_EACH, PendingWrite, SESSION_TIMEOUT, STANDBY_PLAN_INTERVAL,
     encode_record, poll_append,
 };
-use crate::machine::{ClientCore, Conditions, Until};
+use crate::machine::{ClientCore, Conditions, Start, Until};
 use crate::{AppendError, GroupError, Topic};
 
 impl MemberCore {
@@ -86,7 +87,7 @@ impl MemberCore {
         let has_news = matches!(self.leadership.wish, Some((_, None))) || self.must_announce;
         let (payload, conditions) = match plan {
             Some(plan) => {
-                let (record, conditions) = plan.into_append(self.claim());
+                let (record, conditions) = plan.into_append(self.claim())?;
                 (encode_record(record), conditions)
             }
             None if is_leaving && wants_plan && !is_waiting => return Err(GroupError::Left),
@@ -116,10 +117,11 @@ impl MemberCore {
         Ok(())
     }
 
-    /// While its region may not work and hears no plans, retention there would take the last.
+    /// While its region may not work and hears no plans, retention there would take the last. And the home may lack
+    /// places that only this region still has.
     fn must_keep_places(&self, now: Time) -> bool {
         self.claim().is_some_and(|claim| !claim.lets_work(self.here))
-            && now - self.planned_at >= STANDBY_PLAN_INTERVAL
+            && (now - self.planned_at >= STANDBY_PLAN_INTERVAL || self.log.can_fill_gap)
     }
 
     /// A member that stands by for another region is in no plan, so it sends only those that it needs to read back.
@@ -182,6 +184,10 @@ impl MemberCore {
                 GroupState::new(self.topics.names(), progress, terms)
             }
         };
+        if !self.has_joined && matches!(self.options.start, Start::Oldest) && state.progress.may_set_floor() {
+            let Poll::Ready(oldest) = self.poll_start(client, now, waker)? else { return Ok(None) };
+            state.progress.set_floor(Places::new(self.topics.topics().map(Topic::id).collect(), &oldest));
+        }
         self.needs_review = false;
         let unchanged = (!is_leaving && self.must_keep_places(now)).then_some(state.terms.claim);
         let Some(claim) = self.next_claim(state.terms.claim, is_leaving).or(unchanged) else {
@@ -208,7 +214,14 @@ impl MemberCore {
         } else {
             self.topics.stride(state.places(), client.view.origins)
         };
-        let share = |givers: &[MemberId]| assign_classes(&owners, &live, &shards, stride, givers);
+        let silent_leader = self.silent_leader(now);
+        let is_late = |id: &&MemberId| {
+            **id != self.id
+                && (self.echoed_at - self.heard_at[id] >= 2 * HEARTBEAT_INTERVAL
+                    || silent_leader == Some(**id))
+        };
+        let late = Vec::from_iter(live.iter().filter(is_late).copied());
+        let share = |givers: &[MemberId]| assign_classes(&owners, &live, &late, &shards, stride, givers);
         let (given, kept) = (share(&[self.id]), share(&[]));
         let has_surplus = given != kept;
         let is_held_up =

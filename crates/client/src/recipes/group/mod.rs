@@ -135,6 +135,8 @@ impl Session {
                 _ => return Err(GroupError::BadTopics),
             }
         }
+        let own = Subscription::new(&topics)?;
+        client.check_new_topics(name, &own).await?;
         // A group that exists keeps its retention.
         let retain =
             topics.iter().map(|it| it.retain().for_group_log()).reduce(Retain::longer).unwrap_or_default();
@@ -146,7 +148,6 @@ impl Session {
             Err(TopicError::OtherRetention { name, .. }) => client.describe_topic(&name).await?,
             created => created?,
         };
-        let own = Subscription::new(topics)?;
         let machine = client.shared().with(|state, now| {
             machine::MemberCore::new(&mut state.machine, now, self.state(), &log, own, options)
         });
@@ -316,6 +317,24 @@ impl Client {
             }
         }
         Ok(behind)
+    }
+
+    /// The catalogue never forgets that a member has named a topic, and that can hold back its trims. So a join that names a
+    /// new one is judged first.
+    async fn check_new_topics(&self, name: &str, named: &Subscription) -> Result<(), GroupError> {
+        let log = match self.describe_topic(&log_name(name)?).await {
+            Err(TopicError::Unknown(_)) => return Ok(()),
+            found => found?,
+        };
+        if named.topics().all(|it| log.is_group_on(&[it.id().shard_range()])) {
+            return Ok(());
+        }
+        self.load_log(log, Tolerance::Expiry)
+            .await?
+            .log
+            .state
+            .iter()
+            .try_for_each(|it| it.check_topics(named))
     }
 
     async fn may_be_group_on(&self, name: &str, bookmark: &Bookmark) -> Result<bool, TopicError> {

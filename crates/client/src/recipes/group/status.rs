@@ -256,7 +256,8 @@ impl Client {
         described.filter(|(_, group)| std::future::ready(!group.as_ref().is_err_and(is_gone))).collect().await
     }
 
-    /// It takes only the shards' totals and the stamps of their next entries, unless some history is gone or has no totals.
+    /// It takes only the shards' totals and the stamps of their next entries, unless some history is gone or has no totals,
+    /// or a rival has done some of those entries.
     async fn count_lag(
         &self,
         topics: &[Topic],
@@ -267,7 +268,10 @@ impl Client {
     ) -> Result<(), ReadError> {
         let (session, place) = (self.session(), state.places().bookmark());
         self.shared().run(Follow::bookmark(session.state(), &place)).await.map_err(ReadError::Bookmark)?;
-        if let Some(backlogs) = session.survey_after(&place, topics, totals).await? {
+        let row = state.progress.row();
+        if !row.has_work_ahead()
+            && let Some(backlogs) = session.survey_after(&place, topics, totals).await?
+        {
             for (backlog, next) in backlogs {
                 let row = rows.get(&backlog.shard);
                 status.add_lag(row, backlog.entries);
@@ -283,8 +287,9 @@ impl Client {
         while entries < MAX_SAMPLED_ENTRIES && bytes < MAX_SAMPLED_BYTES {
             let Some(entry) = reader.next().await.transpose()? else { return Ok(()) };
             (entries, bytes) = (entries + 1, bytes + entry.bytes());
-            for shard in entry.shards().iter().filter(|shard| state.places().is_before(entry.stamp, **shard))
-            {
+            let is_due =
+                |shard: &&Shard| row.places().is_before(entry.stamp, **shard) && !row.has_rival_done(&entry);
+            for shard in entry.shards().iter().filter(is_due) {
                 status.add_lag(rows.get(shard), 1);
                 let is_first = begun.insert((*shard, entry.origin()));
                 if is_first {

@@ -54,7 +54,7 @@ impl Client {
                 return Err(GroupError::NotHome { region: self.region_name(home) });
             }
             // G7. Like a commit, it must not follow another region's takeover.
-            let (record, conditions) = loaded.log.reset(state, &start).into_append(None);
+            let (record, conditions) = loaded.log.reset(state, &start).into_append(None)?;
             let conditions = conditions.leased();
             match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
                 Err(error) if error.conflict().is_some() => continue,
@@ -252,7 +252,7 @@ impl Loaded {
         let (owners, current) = (state.owners.clone(), state.terms.claim);
         // A claim of a new term settles nothing, and so needs no lease.
         let settled = (claim.term == current.term).then_some(current);
-        let (record, conditions) = self.log.plan(MemberId(0), state, claim, &owners).into_append(settled);
+        let (record, conditions) = self.log.plan(MemberId(0), state, claim, &owners).into_append(settled)?;
         match self.session.append_if([self.shard], record.to_bytes(), &conditions).await {
             Err(error) if error.conflict().is_none() => Err(error.into()),
             _ => Ok(()),

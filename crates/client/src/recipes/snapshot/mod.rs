@@ -116,7 +116,7 @@ impl Session {
         bookmark: &Bookmark,
     ) -> Result<SnapshotWriter, SnapshotError> {
         let topic_name = topic_name(name)?;
-        if !Framed::fits(bookmark) {
+        if !Framed::fits_in(bookmark, sennit_wire::MAX_TOPIC_SHARDS as usize) {
             return Err(SnapshotError::TooManyPlaces);
         }
         // So no region has the snapshot before it has the entries that the bookmark names.

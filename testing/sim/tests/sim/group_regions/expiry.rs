@@ -155,3 +155,32 @@ fn a_salvaged_log_gives_no_regions_work_to_another() {
     shop.wait(1);
     assert_eq!(shop.describe(WEST).lag_entries, shop.orders.len() as u64);
 }
+
+/// BUG-3547. Only the west still has the group's first plan, and its backlog.
+#[test]
+fn a_join_from_the_oldest_where_a_group_has_expired_moves_no_other_regions_places() {
+    for stays in [false, true] {
+        let mut shop = Shop::open(2, 1);
+        shop.world
+            .change_settings(EAST, false, |it| it.set_retain_age(Some(Duration::from_secs(12))))
+            .unwrap();
+        let first = shop.hire(WEST);
+        shop.wait(2);
+        shop.trade(1);
+        shop.world.kill_client(first.id);
+        shop.trade(2);
+        shop.wait(LONGER_THAN_RETENTION);
+        let mut member = shop.run(EAST, async |client| join_from(&client, Start::Oldest).await);
+        shop.world.spawn(&shop.clerks[0], async move {
+            if stays {
+                let next = member.next().await;
+                assert!(matches!(next, Some(Err(GroupError::Trimmed { .. }))), "{next:?}");
+            }
+        });
+        shop.wait(7);
+        assert_eq!(shop.describe(WEST).lag_entries, 4);
+        shop.hire(WEST);
+        shop.wait(12);
+        assert_eq!(shop.payers(), [[WEST]; 6]);
+    }
+}

@@ -150,7 +150,7 @@ fn the_earlier_of_two_rival_resets_counts_in_every_region_that_a_group_runs_in()
     assert_eq!(shop.counts_of_payments(), [2; 4]);
 }
 
-/// BUG-3611. The west's start counts the entries as done on their first shard, which the east has trimmed.
+/// BUG-3611. The west's start is beyond the entries on their first shard, which the east has trimmed.
 #[test]
 fn a_rival_start_that_is_ahead_on_one_shard_hides_no_atomic_entries() {
     let mut shop = Shop::open(2, 1);
@@ -177,7 +177,7 @@ fn a_rival_start_that_is_ahead_on_one_shard_hides_no_atomic_entries() {
                 .join_group("pay", &client.topic("orders").await.unwrap(), options)
                 .await
                 .unwrap();
-            assert_eq!(member.next().await.is_some(), region == EAST);
+            assert!(matches!(member.next().await, Some(Ok(_))));
             member.leave().await;
         });
     }
@@ -186,4 +186,86 @@ fn a_rival_start_that_is_ahead_on_one_shard_hides_no_atomic_entries() {
     shop.hire(EAST);
     shop.wait(3);
     assert_eq!(shop.counts_of_payments(), [1; 3]);
+}
+
+/// BUG-3611. The west's start is ahead on the first shard, and it does all of the second's orders.
+#[test]
+fn what_a_rival_did_from_an_uneven_start_is_no_lag_and_may_be_trimmed() {
+    for start in [Start::Beginning, Start::End] {
+        let mut shop = Shop::open(2, 1);
+        let (shards, uneven) = shop.run(EAST, async |client| {
+            let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
+            let shards = Vec::from_iter(orders.shards());
+            for index in [1, 1, 0] {
+                session.append(shards[index], "").await.unwrap();
+            }
+            let mut first = session.read(&shards[..1], Start::Beginning, Until::End).await.unwrap();
+            while first.next().await.transpose().unwrap().is_some() {}
+            let rest = session.read(&shards[1..], Start::Beginning, Until::End).await.unwrap();
+            (shards, sennit::Bookmark::join(&[first.bookmark(), rest.bookmark()]).unwrap())
+        });
+        shop.wait(1);
+        shop.world.isolate(EAST);
+        let due = u64::from(matches!(start, Start::Beginning));
+        shop.run(EAST, async |client| join_from(&client, start).await.leave().await);
+        let rival = shop.hire_from(WEST, Start::Bookmark(uneven));
+        shop.wait(4);
+        shop.world.kill_client(rival.id);
+        shop.world.mend_all();
+        shop.wait(3);
+        shop.run(EAST, async move |client| {
+            let end = client.session().read([shards[1]], Start::End, Until::End).await.unwrap().bookmark();
+            client.session().trim([shards[1]], &end).await.unwrap();
+        });
+        assert_eq!(shop.describe(EAST).lag_entries, due);
+    }
+}
+
+/// BUG-3611. Two orders lie between the starts, and two after the later.
+#[test]
+fn a_rivals_work_is_no_lag_before_the_group_has_come_to_it() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    let rival = shop.hire_from(WEST, Start::End);
+    shop.wait(4);
+    [WEST; 2].into_iter().for_each(|region| shop.order(region));
+    shop.wait(1);
+    shop.world.kill_client(rival.id);
+    shop.world.mend_all();
+    shop.wait(3);
+    assert_eq!([EAST, WEST].map(|region| shop.describe(region).lag_entries), [2, 2]);
+}
+
+/// BUG-3720. The list with `letters` wins. The loser starts earlier, and has done two of its four orders at the heal.
+#[test]
+fn a_rival_with_other_topics_has_its_start_count_and_its_work_named() {
+    for (winner, loser) in [(EAST, WEST), (WEST, EAST)] {
+        let mut shop = Shop::open(2, 1);
+        shop.trade(2);
+        shop.world.isolate(EAST);
+        shop.run(loser, async |client| {
+            let mut member = join(&client).await;
+            for _ in 0..2 {
+                member.next().await.unwrap().unwrap();
+            }
+            member.commit().await.unwrap();
+            member.leave().await;
+        });
+        shop.run(winner, async |client| {
+            let topics =
+                [client.create_topic("letters", 1).await.unwrap(), client.topic("orders").await.unwrap()];
+            let options = GroupOptions { start: Start::End, ..Default::default() };
+            client.session().join_group("pay", topics, options).await.unwrap().leave().await;
+        });
+        shop.world.mend_all();
+        shop.wait(3);
+        let name = shop.describe(loser).region;
+        for region in [EAST, WEST] {
+            let status = shop.describe(region);
+            assert_eq!((status.topic.as_str(), status.lag_entries), ("letters,orders", 4));
+            assert_eq!(Vec::from_iter(status.repeated.iter().map(|it| &it.region)), [&name]);
+        }
+    }
 }

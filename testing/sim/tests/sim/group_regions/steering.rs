@@ -49,27 +49,47 @@ fn a_member_from_before_a_region_was_added_commits_nothing_once_that_has_the_gro
     shop.assert_paid_once();
 }
 
+/// BUG-3615.
 #[test]
-#[ignore = "open bug: BUG-3615"]
-#[should_panic(expected = "Trimmed")]
-fn open_bug_a_group_in_every_region_starts_from_the_oldest_entry_in_one_that_is_added() {
+fn a_group_in_every_region_starts_from_the_oldest_entry_in_one_that_is_added() {
     let mut shop = Shop::with_one_region_of_two();
     shop.hire(EAST);
     shop.wait(1);
     shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
     shop.order(EAST);
     shop.add_west();
-    shop.run(WEST, async |client| {
-        let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
-        let end = session.read([&orders], Start::End, Until::End).await.unwrap().bookmark();
-        session.trim([&orders], &end).await.unwrap();
-    });
+    shop.trim_all(WEST);
     shop.order(EAST);
     shop.wait(2);
     shop.hire_from(WEST, Start::Oldest);
     shop.wait(3);
     assert_eq!(shop.payers(), [vec![EAST], vec![EAST, WEST]]);
     assert_eq!(shop.trim_behind_a_snapshot(EAST), Ok(vec![]));
+}
+
+/// BUG-3615.
+#[test]
+fn an_added_regions_start_counts_only_once_and_only_there() {
+    let mut shop = Shop::with_one_region_of_two();
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.order(EAST);
+    shop.add_west();
+    shop.trim_all(WEST);
+    shop.run(WEST, async |client| join_from(&client, Start::Oldest).await.leave().await);
+    let assert_told_of_a_trim = |shop: &mut Shop| {
+        shop.order(EAST);
+        shop.wait(1);
+        shop.trim_all(WEST);
+        let next = shop.run(WEST, async |client| join_from(&client, Start::Oldest).await.next().await);
+        assert!(matches!(next, Some(Err(GroupError::Trimmed { .. }))), "{next:?}");
+    };
+    assert_told_of_a_trim(&mut shop);
+    shop.move_to(EAST, GroupMove::Here).unwrap();
+    assert_eq!(shop.describe(EAST).lag_entries, 2);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.run(EAST, async |client| client.reset_group("pay", Start::End).await.unwrap());
+    assert_told_of_a_trim(&mut shop);
 }
 
 /// BUG-3616.
