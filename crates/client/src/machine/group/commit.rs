@@ -151,6 +151,7 @@ impl MemberCore {
                             && commit.generation == self.log.generation
                         {
                             state.apply_commit(self.here, commit.start, &commit.place);
+                            state.progress.note_commit(stamp, state.terms.claim.home);
                         }
                         self.needs_review |= self.surplus_since.take().is_some();
                         return (self.work, self.committed) = (Delivered::None, Some(Ok(Some(stamp))));

@@ -88,6 +88,19 @@ impl Forks {
         self.forks.iter().filter(move |it| has_all && it.parent.is_none()).map(|it| &it.places.0)
     }
 
+    /// The places at which a home created the group.
+    pub fn root_of(&self, home: Home) -> Option<&Bookmark> {
+        self.forks.iter().find(|it| it.id == ClaimId { term: 0, home }).map(|it| &it.places.0)
+    }
+
+    /// Whether it has each of `other`'s forks, at places that are no later.
+    pub fn includes(&self, other: &Self) -> bool {
+        other
+            .forks
+            .iter()
+            .all(|fork| self.forks.iter().any(|it| it.id == fork.id && fork.places.0.covers(&it.places.0)))
+    }
+
     /// Regions that have parted may repeat each other from here on, too.
     pub fn rewind_to(&mut self, places: &Bookmark) {
         self.forks.iter_mut().for_each(|fork| fork.places.0.rewind_to(places));

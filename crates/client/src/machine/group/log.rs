@@ -373,7 +373,7 @@ impl GroupState {
         let former = self.terms.claim.home;
         self.terms.merge(|| self.progress.row().places().bookmark(), terms, places, time_ms);
         match (former, self.terms.claim.home) {
-            (Home::Region(former), Home::EveryRegion) => self.progress.give_work_to(former),
+            (Home::Region(former), Home::EveryRegion) => self.progress.unshare_work(former),
             (Home::EveryRegion, Home::Region(_)) => self.progress.share_rows(),
             _ => {}
         }
@@ -406,9 +406,11 @@ impl GroupState {
             time_ms,
         );
         start.rewind_to(&from);
-        let earlier =
-            self.progress.restarted(parse_topics(&self.topics).expect("the names are sound"), &start);
-        self.progress.merge(self.terms.claim, earlier, self.terms.claim);
+        self.progress.merge(self.terms.claim, self.restarted(&start), self.terms.claim);
+    }
+
+    fn restarted(&self, start: &Bookmark) -> Progress {
+        self.progress.restarted(parse_topics(&self.topics).expect("the names are sound"), start)
     }
 
     /// Where a member in this region goes on from.
@@ -857,6 +859,7 @@ impl GroupLog {
                 if let Some(state) = &mut self.state {
                     if let Some(start) = start.or_else(|| state.progress.legacy_start_in(entry.origin())) {
                         state.apply_commit(entry.origin(), start, &place);
+                        state.progress.note_commit(entry.stamp, state.terms.claim.home);
                     }
                     state.terms.note_work(entry.origin(), &place, time_ms(entry));
                 }
@@ -944,8 +947,9 @@ impl GroupLog {
         self.lacks_places &= !self.passed_to.as_ref().is_some_and(|place| plan.as_of.0.covers(place));
         let (GroupState { terms, progress, notes, .. }, former) = (planned, state.terms.claim);
         let is_current = !state.terms.claim.beats(terms.claim);
-        // A proposal's places are only where it would start. If it loses, they must pass over nothing.
-        if state.terms.claim.is_creating() && terms.claim.beats(state.terms.claim) {
+        // Each proposal's start counts, since a join may have returned under it, unless the winner had heard of it and chose.
+        let has_lost = terms.claim.is_creating() && !is_current && state.terms.has_heard_of(&terms);
+        if former.is_creating() && !terms.claim.is_creating() && terms.has_heard_of(&state.terms) {
             state.progress = progress.clone();
         }
         state.terms.merge(
@@ -954,7 +958,7 @@ impl GroupLog {
             &plan.places.0,
             time_ms(entry),
         );
-        if is_current || !terms.claim.is_creating() {
+        if !has_lost {
             if plan.summary().is_none() {
                 state.progress.set_legacy_start(entry.origin(), progress.row().start());
             }
@@ -1004,6 +1008,9 @@ impl GroupLog {
 
     /// A plan that gives a group in this state a claim and owners, as of all that has been read.
     pub fn plan(&self, author: MemberId, mut state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
+        if let Some(start) = state.terms.start_settled_by(claim).filter(|_| state.resets.count == 0) {
+            state.progress = state.restarted(start);
+        }
         state.add_skips([]);
         let (mut terms, mut notes) = (state.terms, state.notes);
         notes.hosts.retain(|id, _| owners.contains_key(id));
@@ -1024,7 +1031,7 @@ impl GroupLog {
 
     /// The plan that moves a group in this state to `start`. It keeps the owners, and drops the skips.
     pub fn reset(&self, old: &GroupState, start: &Bookmark) -> Assignment {
-        let progress = old.progress.restarted(parse_topics(&old.topics).expect("the names are sound"), start);
+        let progress = old.restarted(start);
         let mut new = GroupState::new(&old.topics, progress, old.terms.clone());
         new.terms.restart_at(&new.places().bookmark());
         new.resets = Resets { count: old.resets.count.saturating_add(1), term: old.terms.claim.term };

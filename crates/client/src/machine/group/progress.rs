@@ -12,7 +12,7 @@
 use std::collections::btree_map::Entry as Slot;
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Bookmark, MAX_ORIGINS, Origin, Shard, TopicId, Wire};
+use sennit_wire::{Bookmark, MAX_ORIGINS, Origin, PerOrigin, Shard, Stamp, TopicId, Wire};
 
 use super::home::{Claim, Home};
 use super::places::{Places, StartId};
@@ -97,6 +97,10 @@ impl Row {
         }
     }
 
+    fn without_work(&self) -> Self {
+        Self::new(Stretch { reached: self.main.start.clone(), ..self.main.clone() })
+    }
+
     fn stretches(&self) -> impl Iterator<Item = &Stretch> {
         [&self.main].into_iter().chain(&self.rivals)
     }
@@ -151,6 +155,7 @@ pub struct Progress {
     /// The regions that have stored their own rows in a plan. Any other's row has all of `shared`, since a plan from before
     /// format 7 does not say whose work its places were.
     planners: BTreeSet<Origin>,
+    commits: LastCommits,
     /// How many regions there were when the group began to run in all, or was last reset. Zero if that is not known.
     first_regions: u8,
     /// What each region's commits from before format 7 count from, since they name no start.
@@ -165,8 +170,16 @@ pub struct StoredProgress {
     others: Vec<StoredStretch>,
     floors: BTreeMap<Origin, Framed>,
     planners: BTreeSet<Origin>,
+    commits: LastCommits,
     first_regions: u8,
     legacy_starts: BTreeMap<Origin, StartId>,
+}
+
+/// The stamp of each region's last commit. They tell whose work a row has that another lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+struct LastCommits {
+    in_any_row: PerOrigin<Stamp>,
+    in_shared_row: PerOrigin<Stamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -204,6 +217,7 @@ impl Progress {
             shared: Row::new(Stretch::new(Places::new(topics, start), start)),
             own: BTreeMap::new(),
             planners: BTreeSet::new(),
+            commits: LastCommits::default(),
             first_regions: 0,
             legacy_starts: BTreeMap::new(),
         }
@@ -236,6 +250,7 @@ impl Progress {
             shared,
             own,
             planners: stored.planners.clone(),
+            commits: stored.commits,
             first_regions: stored.first_regions,
             legacy_starts: stored.legacy_starts.clone(),
         }
@@ -257,6 +272,7 @@ impl Progress {
             others: Vec::new(),
             floors: self.own.iter().filter_map(floor_of).collect(),
             planners,
+            commits: self.commits,
             first_regions: if authors.is_some() && self.first_regions == 0 {
                 regions
             } else {
@@ -292,6 +308,14 @@ impl Progress {
         if home == Home::EveryRegion { self.own_row(region) } else { &mut self.shared }
     }
 
+    pub fn note_commit(&mut self, stamp: Stamp, home: Home) {
+        let last = &mut self.commits.in_any_row[stamp.origin()];
+        *last = stamp.max(*last);
+        if home != Home::EveryRegion {
+            self.commits.in_shared_row = self.commits.in_any_row;
+        }
+    }
+
     /// Notes that this is all that a plan from before format 7 says, whose author had read these regions' records.
     pub fn assume_legacy_starts(&mut self, regions: impl Iterator<Item = Origin>) {
         self.legacy_starts = regions.map(|region| (region, self.shared.start())).collect();
@@ -320,11 +344,23 @@ impl Progress {
         row.merge(Row { floor: Some(oldest), ..Row::new(row.main.clone()) });
     }
 
-    /// Makes all the work since the start one region's own. It had yet to hear that the group runs in every region.
-    pub fn give_work_to(&mut self, region: Origin) {
-        self.own_row(region);
-        let main = &self.shared.main;
-        self.shared = Row::new(Stretch { reached: main.start.clone(), ..main.clone() });
+    /// Unshares all the work since the start. Its `former` home had yet to hear that the group runs in every region.
+    pub fn unshare_work(&mut self, former: Origin) {
+        let worked = self.clone();
+        (self.shared, self.commits.in_shared_row) = (self.shared.without_work(), PerOrigin::default());
+        self.take_unshared_work(former, worked);
+    }
+
+    /// The group went on with one home at a time, and lastly `former`, until it heard that it runs in every region. That work
+    /// counts only for the region that did it. If several did, it cannot be told apart, and is done again.
+    fn take_unshared_work(&mut self, former: Origin, other: Self) {
+        let (known, commits) = (self.commits.in_shared_row, other.commits.in_shared_row);
+        self.own_row(former).merge(other.shared.without_work());
+        match Vec::from_iter(commits.iter().filter(|(region, last)| known[*region] < *last))[..] {
+            [] => self.own_row(former).merge(other.shared),
+            [(worker, _)] => self.own_row(worker).merge(other.shared),
+            _ => {}
+        }
     }
 
     /// The same group's, after a reset.
@@ -349,13 +385,14 @@ impl Progress {
             self.planners.extend(&other.planners);
         }
         self.first_regions = self.first_regions.max(other.first_regions);
-        for (region, row) in other.own {
+        self.commits.in_any_row.merge(&other.commits.in_any_row);
+        for (region, row) in std::mem::take(&mut other.own) {
             merge_into(self.own.entry(region), row);
         }
         match (winner.home, loser.home) {
-            // The former home worked on until it heard, and that work is only its own.
-            (Home::EveryRegion, Home::Region(former)) => self.own_row(former).merge(other.shared),
+            (Home::EveryRegion, Home::Region(former)) => self.take_unshared_work(former, other),
             (Home::EveryRegion, Home::EveryRegion) => {
+                self.commits.in_shared_row.merge(&other.commits.in_shared_row);
                 self.shared.merge(other.shared);
                 self.spread_shared_row();
             }
@@ -368,12 +405,11 @@ impl Progress {
 
     /// Every region goes back to the lowest start, though only some count the work that was done from there.
     fn spread_shared_row(&mut self) {
-        let lowest = &self.shared.main;
         for (region, row) in &mut self.own {
             if !self.planners.contains(region) {
                 row.merge(self.shared.clone());
-            } else if row.start() != lowest.id {
-                row.merge(Row::new(Stretch { reached: lowest.start.clone(), ..lowest.clone() }));
+            } else if row.start() != self.shared.start() {
+                row.merge(self.shared.without_work());
             }
         }
     }
@@ -385,7 +421,7 @@ impl Progress {
     /// With one home, what any region has done is done.
     pub fn share_rows(&mut self) {
         self.planners.clear();
-        self.first_regions = 0;
+        (self.first_regions, self.commits.in_shared_row) = (0, self.commits.in_any_row);
         for row in std::mem::take(&mut self.own).into_values() {
             self.shared.merge(Row { floor: None, ..row });
         }

@@ -41,6 +41,18 @@ impl Terms {
         Self { order, claim, forks, overlaps: Vec::new() }
     }
 
+    /// Whether these know of every creation that `other` does.
+    pub fn has_heard_of(&self, other: &Self) -> bool {
+        self.forks.includes(&other.forks)
+    }
+
+    /// The start that its home proposed, if `claim` settles that proposal.
+    pub fn start_settled_by(&self, claim: Claim) -> Option<&Bookmark> {
+        self.forks
+            .root_of(claim.home)
+            .filter(|_| self.claim.is_creating() && claim.term == 0 && !claim.is_requested())
+    }
+
     /// Notes a reset to these places.
     pub fn restart_at(&mut self, places: &Bookmark) {
         self.forks.rewind_to(places);

@@ -269,3 +269,35 @@ fn a_rival_with_other_topics_has_its_start_count_and_its_work_named() {
         }
     }
 }
+
+/// BUG-3721. The west hears that the east has the group just before it hears that every region has.
+#[test]
+fn a_home_that_never_did_the_work_is_not_given_it_when_the_group_comes_to_run_in_every_region() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(WEST);
+    shop.wait(2);
+    shop.world.isolate(EAST);
+    shop.move_to(EAST, GroupMove::HereByForce).unwrap();
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.trade(2);
+    shop.world.mend_all();
+    shop.wait(7);
+    shop.hire(EAST);
+    shop.wait(3);
+    assert_eq!(shop.counts_of_payments(), [2; 4]);
+}
+
+/// BUG-3722. The east's proposal awaits the west's, and both expire there.
+#[test]
+fn the_start_of_a_proposal_that_was_never_settled_counts() {
+    let mut shop = Shop::open(2, 1);
+    shop.world.change_settings(WEST, false, |it| it.set_retain_age(Some(Duration::from_secs(12)))).unwrap();
+    let rival = shop.hire_from(WEST, Start::End);
+    shop.run(EAST, async |client| drop(join_from(&client, Start::End).await));
+    shop.world.kill_client(rival.id);
+    shop.order(WEST);
+    shop.wait(25);
+    shop.run(WEST, async |client| join_from(&client, Start::Oldest).await.leave().await);
+    shop.wait(2);
+    assert_eq!(shop.describe(EAST).lag_entries, 1);
+}
