@@ -11,4 +11,4 @@ And neither that leader nor a member that has missed two heartbeats gains a shar
 
 **A wrong guess.** Better times in the digest were not enough, since a member suspects nobody until it reads the log again.
 
-**Test.** `a_large_group_takes_over_within_five_seconds_though_its_leader_dies_meanwhile`.
+**Test.** `a_large_group_takes_over_within_five_seconds_though_its_leader_dies_meanwhile`. The script now orders at the first death. It had also counted a second takeover, if the leader made the first just before it died.

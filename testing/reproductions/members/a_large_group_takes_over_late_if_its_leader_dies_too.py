@@ -36,11 +36,14 @@ def case():
                 (owner,) = [it for it, shards in client.describe_group("billing").members.items() if shards]
                 workers.pop(owner).kill()
                 died_at = time.monotonic()
+                client.session().append(orders, "order")
                 time.sleep(2.8)
                 workers.pop((max if CONTROL else min)(workers)).kill()
-                client.session().append(orders, "order")
                 invoices.batch(timeout=30)
                 delays.append(round(time.monotonic() - died_at, 2))
+                # The leader may have taken over just before it died, and must then be replaced too.
+                client.session().append(orders, "order")
+                invoices.batch(timeout=5)
         finally:
             for child in workers.values():
                 child.kill()
