@@ -80,6 +80,10 @@ impl Bound {
         Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.clock.epoch()
+    }
+
     pub fn generation(&self) -> Generation {
         self.position.generation
     }

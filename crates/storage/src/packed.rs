@@ -129,8 +129,16 @@ impl<'a> PackedSpan<'a> {
         for section in sections_of(block) {
             let mut stored = self.read(section.range())?;
             if !section.is_intact(&stored) {
-                for (group, parity) in stripes.groups_of(&section) {
-                    parity::mend(&section, &mut stored, group.start, &self.read(group)?, self.read(parity)?);
+                for (group, parity) in stripes.groups_of(section.range()) {
+                    let (offset, group, parity) = (group.start, self.read(group)?, self.read(parity)?);
+                    parity::mend(
+                        section.offset,
+                        &mut stored,
+                        |it| section.is_intact(it),
+                        offset,
+                        &group,
+                        parity,
+                    );
                 }
             }
             reads.push((section.offset, stored));

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use sennit_wire::{Index, Lane, Origin, Position, Record, RegionSettings, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
+use crate::extent_map::ExtentId;
 use crate::format::index::{Location, Row};
 use crate::format::item::{Item, MetaRecord};
 use crate::format::names::SegmentId;
@@ -31,12 +32,14 @@ pub struct LogReplay {
     inherited: BTreeSet<(Lane, Position)>,
     /// The segment and offset of each record with damaged entries. It counts for its lane's state, and is otherwise a gap.
     salvaged: BTreeSet<(u64, u64)>,
+    /// The bundles that were mended as they were read, and where their damaged copies are.
+    mended: Vec<(Record, ExtentId)>,
     pub catalog: Catalog,
     pub recovered: Recovered,
     pub trims: Vec<(Stream, Trim)>,
     /// Records whose proof took two segments, because a checkpoint was torn or damaged. They must
     /// be written again, so that each segment can once more be scanned alone.
-    pub strays: Vec<Record>,
+    strays: Vec<Record>,
     pub damage: u64,
     /// The highest that the log has named.
     pub version: u32,
@@ -67,6 +70,12 @@ impl LogReplay {
                 self.read_state_apart(disk, id, meta)?;
             }
             self.salvaged.extend(scanner.has_salvaged.then_some((id.number, scanned.location.offset)));
+            if scanner.has_mended
+                && let Item::History(bundle) = &scanned.item
+            {
+                let number = self.catalog.segments[&id.number].extents.len();
+                self.mended.push((bundle.clone(), ExtentId { segment: id.number, number }));
+            }
             self.apply(id, scanned);
         }
         self.damage += scanner.damage;
@@ -92,6 +101,21 @@ impl LogReplay {
             _ => {}
         }
         Ok(())
+    }
+
+    /// The strays, and the mended bundles that are still read from. None may replace a later generation's records.
+    pub fn take_records_to_rewrite(&mut self) -> Vec<Record> {
+        let is_needed = |(bundle, extent): &(Record, ExtentId)| {
+            let pieces = || {
+                self.catalog.streams[&bundle.header().stream]
+                    .extent_map
+                    .overlapping(bundle.header().indexes())
+            };
+            pieces().any(|it| it.extent == *extent)
+                && pieces().all(|it| it.bound.generation() <= bundle.stream_state().position.generation)
+        };
+        let mended = self.mended.drain(..).filter(is_needed).map(|(bundle, _)| bundle);
+        mended.chain(self.strays.drain(..)).collect()
     }
 
     /// A tail is sent to other nodes, so it ends before any record with damaged entries.

@@ -97,6 +97,9 @@ pub enum MetaRecord {
     /// This node has [evicted](crate::Store::record_evicted) these records.
     #[wire(tag = 13)]
     Evict(Stream, Index, Index),
+    /// Of [the bundle](super::bundle_parity) in the item before.
+    #[wire(tag = 18, since = 7)]
+    Parity(Bytes),
 }
 
 #[derive(Clone, Copy, Debug)]

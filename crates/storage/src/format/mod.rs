@@ -1,6 +1,7 @@
 //! The bytes on disk. Every decoder here takes hostile input.
 
 pub mod blob;
+pub mod bundle_parity;
 pub mod identity;
 pub mod index;
 pub mod item;

@@ -2,10 +2,10 @@
 
 use std::io;
 
-use super::BLOCK_BYTES;
 use super::index::Location;
-use super::item::{HEADER_BYTES, Item, ItemHeader};
+use super::item::{HEADER_BYTES, Item, ItemHeader, ItemKind};
 use super::names::SegmentId;
+use super::{BLOCK_BYTES, bundle_parity};
 use crate::disk::{Disk, read_or_zero};
 
 const WINDOW_BYTES: u64 = 1 << 20;
@@ -19,7 +19,7 @@ pub struct Scanned {
 pub struct Scanner<'a> {
     disk: &'a dyn Disk,
     name: String,
-    salt: u64,
+    id: SegmentId,
     file_bytes: u64,
     offset: u64,
     window: Vec<u8>,
@@ -31,15 +31,16 @@ pub struct Scanner<'a> {
     pub salvages: bool,
     /// Whether the last item was one.
     pub has_salvaged: bool,
+    /// Whether it was a bundle that its parity mended.
+    pub has_mended: bool,
 }
 
 impl<'a> Scanner<'a> {
     pub fn new(disk: &'a dyn Disk, id: SegmentId, file_bytes: u64) -> Self {
-        let (name, salt) = (id.file_name(), id.salt);
         Self {
             disk,
-            name,
-            salt,
+            name: id.file_name(),
+            id,
             file_bytes,
             offset: 0,
             window: Vec::new(),
@@ -47,6 +48,7 @@ impl<'a> Scanner<'a> {
             damage: 0,
             salvages: false,
             has_salvaged: false,
+            has_mended: false,
         }
     }
 
@@ -54,7 +56,7 @@ impl<'a> Scanner<'a> {
     pub fn next(&mut self) -> io::Result<Option<Scanned>> {
         let (mut damaged, mut found) = (false, None);
         while found.is_none() && self.offset + HEADER_BYTES as u64 <= self.file_bytes {
-            let (salt, offset) = (self.salt, self.offset);
+            let (salt, offset) = (self.id.salt, self.offset);
             let bytes = self.view(offset, HEADER_BYTES as u64)?;
             let Some(header) = ItemHeader::decode(bytes, salt, offset) else {
                 damaged |= bytes[0] != 0;
@@ -69,7 +71,13 @@ impl<'a> Scanner<'a> {
                 let intact = header.item(body);
                 let salvaged = (salvages && intact.is_none()).then(|| header.salvage(body)).flatten();
                 (self.has_salvaged, damaged) = (salvaged.is_some(), damaged || salvaged.is_some());
-                let item = intact.or(salvaged.map(Item::Staged));
+                let mut item = intact.or(salvaged.map(Item::Staged));
+                self.has_mended = item.is_none() && header.kind == ItemKind::History;
+                if self.has_mended {
+                    damaged = true;
+                    item = bundle_parity::read_mended(self.disk, self.id, self.file_bytes, offset)?
+                        .map(Item::History);
+                }
                 found = item.map(|item| Scanned { location, in_checkpoint: header.in_checkpoint, item });
             }
             damaged |= found.is_none();

@@ -13,10 +13,10 @@ use super::trim_scan::TrimScan;
 use crate::catalog::Segment;
 use crate::disk::is_full;
 use crate::extent_map::Piece;
-use crate::format::index::{Extent, IndexDirectory};
+use crate::format::index::{Extent, IndexDirectory, Location};
 use crate::format::names::{self, AttachmentId, SegmentId};
 use crate::format::states;
-use crate::format::{BLOCK_BYTES, blob};
+use crate::format::{BLOCK_BYTES, blob, bundle_parity};
 use crate::packed::{Opened, PackedSpan, open_pack};
 use crate::rescan::{CommitProof, rescan};
 use crate::span::{ReadFault, Span};
@@ -50,7 +50,7 @@ pub enum BackgroundJob {
     Scrub(Span),
     /// Reads the front of a piece that was taken for damaged.
     Reread(Stream, Piece, Span),
-    /// Reads what parity can save of a damaged piece of a pack.
+    /// Reads what parity can save of a damaged bundle, or piece of a pack.
     Mend(Piece, Span),
     /// Reads the directory of a pack, of this size, that start-up could not.
     OpenPack(SegmentId, u64),
@@ -170,6 +170,13 @@ impl BackgroundJob {
             }
             Self::Reread(stream, piece, span) => {
                 BackgroundOutcome::Reread(stream, piece, scrub(&span, disk, scratch).2)
+            }
+            Self::Mend(piece, span) if !span.segment.is_pack => {
+                let mended = |it: &Location| {
+                    bundle_parity::read_mended(disk, span.segment, it.end(), it.offset).ok()?
+                };
+                let rows = span.locations(disk).iter().flatten().filter_map(mended).collect();
+                BackgroundOutcome::Mended(span.extent.stream, piece, rows)
             }
             Self::Mend(piece, span) => {
                 let rows = PackedSpan::open(&span, disk).map(|packed| {

@@ -219,7 +219,8 @@ impl Store {
         let bytes = self.open_bytes() - self.tail_bytes();
         for record in std::mem::take(&mut self.checkpoints.strays) {
             if record.index() > self.log(record.header().stream).trim.index() {
-                self.catalog.index_again(self.writer.put_record(ItemKind::History, record));
+                let placed = self.put_history(record);
+                self.catalog.index_again(placed);
             }
         }
 

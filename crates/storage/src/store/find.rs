@@ -334,14 +334,16 @@ impl Store {
         for piece in lost.collect::<Vec<_>>() {
             let (first, last) = (piece.first, piece.last);
             self.catalog.invalidate_live_bytes(stream, first..=last);
-            if self.catalog.segments[&extent.segment].id.is_pack {
-                self.retries.unmended.push((stream, piece.clone()));
-                self.background.due = true;
-            }
             let log = self.catalog.stream(stream);
-            log.damaged = log.unrepaired().cloned().chain([piece]).collect();
+            log.damaged = log.unrepaired().cloned().chain([piece.clone()]).collect();
             log.extent_map.carve(first..=last);
             self.reads.rebuilds += u64::from(self.catalog.unbundle(stream, first..=last));
+            let segment = &self.catalog.segments[&extent.segment];
+            let is_gap = self.log(stream).extent_map.gaps(first..=last).next().is_some();
+            if segment.id.is_pack || (segment.extents[extent.number].is_bundle && is_gap) {
+                self.retries.unmended.push((stream, piece));
+                self.background.due = true;
+            }
             self.totals.damage_found += 1;
             // A failing disk can have millions.
             if self.totals.damage_found.is_power_of_two() {

@@ -49,6 +49,7 @@ pub use self::space::Space;
 use self::space::SpaceTracker;
 use self::state_files::StateFiles;
 use crate::catalog::{Catalog, StreamLog};
+use crate::format::bundle_parity;
 use crate::format::item::{ItemKind, MetaRecord};
 use crate::job::{JobKind, JobOutcome};
 use crate::recovery::{RecoveryState, recover};
@@ -106,11 +107,12 @@ impl Store {
         seed: u64,
         wall_ms: u64,
     ) -> Result<(Self, Recovered), OpenError> {
-        let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files, state_files } =
+        let RecoveryState { mut replay, checkpointed, newest, trims_files, attachment_files, state_files } =
             recover(disk, &identity, &options, wall_ms)?;
         replay.settings.iter().for_each(|settings| options.follow(settings));
         let space_tracker = SpaceTracker::new(disk, &options)?;
         options.fit_to(disk.capacity()?.total_bytes);
+        let strays = replay.take_records_to_rewrite();
         let mut store = Self {
             space_tracker,
             archives: ArchiveStore::new(&options),
@@ -124,7 +126,7 @@ impl Store {
             hard_state: replay.recovered.hard_state.clone(),
             writer: LogWriter::after(newest),
             cached_bytes: 0,
-            checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
+            checkpoints: Checkpoints::new(seed, newest, checkpointed, strays),
             attachments: Attachments::new(attachment_files),
             state_files: StateFiles::new(state_files),
             installs: Installs::default(),
@@ -218,7 +220,7 @@ impl Store {
         }
         self.checkpoints.is_occupied = true;
         self.reclaim(stream, record.header().indexes());
-        let placed = self.writer.put_record(ItemKind::History, record);
+        let placed = self.put_history(record);
         if placed.record.is_bundle() {
             self.record_replaced(&placed);
         }
@@ -233,10 +235,19 @@ impl Store {
     pub fn repack(&mut self, bundle: Record) {
         let log = self.log(bundle.header().stream);
         if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index()) {
-            let placed = self.writer.put_record(ItemKind::History, bundle);
+            let placed = self.put_history(bundle);
             self.record_replaced(&placed);
             self.catalog.index_again(placed);
         }
+    }
+
+    fn put_history(&mut self, record: Record) -> Placed {
+        let placed = self.writer.put_record(ItemKind::History, record);
+        if placed.record.is_bundle() && self.version >= bundle_parity::SINCE {
+            let parity = bundle_parity::of(placed.row.location, &placed.record);
+            self.writer.put_meta_at(self.version, &MetaRecord::Parity(parity));
+        }
+        placed
     }
 
     /// Makes a record its stream's tip.

@@ -9,10 +9,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{EpochVector, Index, Stamp, Stream, StreamState, Wire};
+use sennit_wire::{EpochVector, Index, Seek, Stamp, Stream, StreamState, Wire};
 
 use super::{HeldRange, Space, Store};
 use crate::catalog::{Segment, StreamLog};
+use crate::extent_map::Piece;
 use crate::format::item::MetaRecord;
 use crate::format::names::SegmentId;
 use crate::job::background::{BackgroundJob, Deletion, WholeTrims};
@@ -151,13 +152,17 @@ impl Store {
         self.log(stream).extent_map.bytes()
     }
 
-    /// Samples the oldest part of a stream, oldest first. Records with clocks above `through` do not count.
+    /// Samples the oldest part of a stream, oldest first. It leaves out the extents with entries after the epoch of
+    /// `through`, and all but the first of those that end after it.
     /// `elsewhere` has the parts that only other nodes hold, ascending.
     pub fn sample_sizes(&self, stream: Stream, through: Stamp, elsewhere: &[HeldRange]) -> Vec<SizeSample> {
         let (log, archived) = (self.log(stream), self.archived_parts(stream));
         let after = archived.last().map_or(0, |part| part.last);
         let elsewhere: Vec<_> =
             archived.iter().chain(elsewhere.iter().filter(|it| it.first > after)).copied().collect();
+        let beyond = log.extent_map.seek(&Seek { after: through, ..Seek::default() });
+        let straddling =
+            beyond.filter(|it| it.bound.stream_state().newest_entry <= through.epoch()).map(|it| it.last);
         let pieces = || {
             let mut here =
                 self.pieces(stream, after..=log.tip.index()).filter(|it| it.first > after).peekable();
@@ -167,10 +172,16 @@ impl Store {
                     .next_if(|it| here.peek().is_none_or(|here| it.first < here.first))
                     .or_else(|| here.next())
             });
-            merged.take_while(|piece| piece.end.clock <= through)
+            merged.take_while(move |piece| piece.end.clock <= through || Some(piece.last) == straddling)
         };
-        let mut newer_bytes = match log.tip.stream_state.clock <= through && after == 0 {
-            true => log.extent_map.counted() + elsewhere.iter().map(|it| it.counted).sum(),
+        let mut newer_bytes = match after == 0 {
+            true => {
+                let first = straddling.map(|last| last + 1).or(beyond.map(|it| it.first));
+                let left_out = first.into_iter().flat_map(|first| self.pieces(stream, first..=Index::MAX));
+                let elsewhere = elsewhere.iter().filter(|it| it.end.clock <= through);
+                log.extent_map.counted() - left_out.map(|it| it.counted).sum()
+                    + elsewhere.map(|it| it.counted).sum()
+            }
             false => pieces().map(|piece| piece.counted).sum(),
         };
         let sample = |piece: HeldRange| {
@@ -248,17 +259,40 @@ impl Store {
     /// How much retention, if there is any, may not drop because some region has yet to admit it or it
     /// is not yet committed. One segment's worth is left out, since there is that even when all is well.
     pub fn held_back_bytes(&self) -> Option<u64> {
-        let segments = self.options.has_retention().then(|| self.catalog.segments.values())?;
-        let held = segments.filter(|segment| !self.retention.shipped.covers(&segment.newest_entry));
-        let bytes = |segment: &Segment| match segment.rolled {
-            Some(_) => segment.disk_bytes(),
-            None => self.writer.segment_bytes(),
-        };
-        let mut held_bytes: u64 = held.map(bytes).sum();
+        let mut held_bytes = self.options.has_retention().then(|| self.backlog_bytes())?;
         if self.options.has_bucket && held_bytes > self.options.full_segment_bytes() {
             held_bytes = held_bytes.min(self.unarchived_bytes());
         }
         Some(held_bytes.saturating_sub(self.options.full_segment_bytes()) + self.tail_bytes())
+    }
+
+    /// The size of the files with entries that some region has yet to admit, less the history that repairs put among those.
+    pub fn backlog_bytes(&self) -> u64 {
+        let shipped = &self.retention.shipped;
+        let bytes = |segment: &Segment| {
+            let file_bytes = segment.rolled.map_or(self.writer.segment_bytes(), |_| segment.disk_bytes());
+            let (mut old_bytes, mut new_bytes) = (0, 0);
+            for extent in &segment.extents {
+                // A pack counts for what has been moved into it.
+                let is_backlog = |it: &Piece| {
+                    it.bound.epoch() > shipped[extent.stream.origin]
+                        && (it.extent.segment == segment.id.number
+                            || !self.catalog.segments[&it.extent.segment].id.is_pack)
+                };
+                match self
+                    .log(extent.stream)
+                    .extent_map
+                    .overlapping(extent.first..=extent.last)
+                    .any(is_backlog)
+                {
+                    true => new_bytes += extent.bytes,
+                    false => old_bytes += extent.bytes,
+                }
+            }
+            // A segment has padding besides its records, and a pack is smaller than they are.
+            file_bytes.saturating_sub(old_bytes).max(new_bytes.min(file_bytes))
+        };
+        self.catalog.segments.values().filter(|it| !shipped.covers(&it.newest_entry)).map(bytes).sum()
     }
 
     /// To be called before the record is indexed.

@@ -1,4 +1,4 @@
-//! A read error may pass, so whatever the disk has failed to read is tried again each minute. Damage to a pack may be mended.
+//! A read error may pass, so whatever the disk has failed to read is tried again each minute. Damage to a pack or a bundle may be mended.
 
 use sennit_wire::{Record, Stream};
 
@@ -17,7 +17,7 @@ pub struct Retries {
     pub wait_ms: u64,
     /// Those that have yet to have their turn.
     left: Vec<Unread>,
-    /// The damaged pieces of packs whose parity has yet to be tried.
+    /// The damaged pieces whose parity has yet to be tried.
     pub unmended: Vec<(Stream, Piece)>,
 }
 

@@ -96,7 +96,9 @@ fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
     let mut rig = Rig::new(small());
     rig.store.add(bundle_of(REMOTE, 1..=20));
     rig.fill(REMOTE, 21..=22);
+    // That is more than its parity can mend.
     rig.spoil_entry(7);
+    rig.spoil_entry(17);
     assert_eq!(rig.ask(REMOTE, from(1), Want::Chunks(only(0)), 1), Answer::Missing);
     assert_eq!(rig.gaps(REMOTE), [(1, 20)]);
     rig.fill(REMOTE, 1..=5);
@@ -129,6 +131,31 @@ fn damage_to_a_bundle_costs_only_the_records_whose_first_copies_are_damaged_too(
         rig.store.add(record(LOCAL, 7));
         rig.settle();
         assert_eq!(entries(&mut rig, LOCAL, 1, &only(0), 1), Vec::from_iter(1..=rig.tip(LOCAL)));
+    }
+}
+
+/// BUG-3098.
+#[test]
+fn a_bundle_with_no_first_copies_mends_a_bad_byte_by_itself() {
+    for (is_rolled, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new(Options { cache_bytes: 0, compact_after: None, ..Options::default() });
+        rig.store.add(bundle_of(REMOTE, 1..=20));
+        rig.fill(REMOTE, 21..=22);
+        if is_rolled {
+            rig.roll();
+            rig.fill(REMOTE, 23..=24);
+            rig.roll();
+        }
+        rig.settle();
+        rig.spoil_entry(7);
+        if is_restarted {
+            rig = rig.crash();
+        }
+        rig.ask(REMOTE, from(1), Want::Bundles, 1 << 20);
+        rig.settle();
+        assert!(rig.store.report().damage_found > 0);
+        assert_eq!(rig.gaps(REMOTE), []);
+        assert_eq!(entries(&mut rig, REMOTE, 1, &only(0), 1), Vec::from_iter(1..=rig.tip(REMOTE)));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sennit_protocol::messages::{AtomicMessage, HeadMessage, ToParticipant};
 use sennit_sim::{Envelope, Fate, Party, Shape, World};
 use sennit_wire::{Epoch, Lane, NodeId, Origin, Stream};
 
@@ -110,5 +111,34 @@ fn a_large_record_is_trimmed_among_many_small_ones() {
     }
     world.run_for(AMPLE);
     assert!(held_bytes(&world, NodeId(0)) < RETAIN_BYTES);
+    world.finish();
+}
+
+/// BUG-3745.
+#[test]
+fn remote_entries_that_cannot_be_admitted_push_nothing_out() {
+    let mut shape = Shape::of(&[3, 3], 2, 2);
+    shape.storage.retain_bytes = Some(200_000);
+    let mut world = World::healthy(shape);
+    let [local, remote] = [EAST, CENTRAL].map(|region| world.new_session(region));
+    let entries = world.append_in_turn(local, 0, 10);
+    world.run_for(Duration::from_secs(2));
+    // An undecided append keeps central's epoch open.
+    world.drop_messages(|it| match it.to_head() {
+        Some((_, HeadMessage::ClockUpdate { steps, .. })) => {
+            steps.iter().any(|it| matches!(it, AtomicMessage::ToParticipant(ToParticipant::Commit { .. })))
+        }
+        _ => false,
+    });
+    let writer = world.new_session(CENTRAL);
+    world.append(writer, &[0, 1]);
+    for number in 0..50 {
+        world.run_for(Duration::from_millis(20));
+        let append = world.append_sized(remote, &[number % 2], 8000);
+        world.await_append(append).unwrap();
+    }
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.replay(EAST, &[0]), entries);
+    world.clear_filter();
     world.finish();
 }

@@ -24,10 +24,9 @@ impl Sizes {
     pub fn measure(ctx: &NodeContext, lane: Lane, elsewhere: &SizesElsewhere) -> Self {
         let mut sizes = Self::default();
         for origin in ctx.setup.cluster.origins() {
-            // What a destroyed region sent in part is never admitted, and must not push out the rest.
-            let is_retired = ctx.map.retired.contains(&origin);
-            let through = if is_retired { Stamp::end_of(ctx.tip(lane).deps[origin]) } else { Stamp::MAX };
-            let stream = Stream { lane, origin };
+            // What has been copied may never be admitted, and must not push out the rest.
+            let (stream, admitted) = (Stream { lane, origin }, ctx.tip(lane).deps[origin]);
+            let through = if origin == ctx.setup.origin { Stamp::MAX } else { Stamp::end_of(admitted) };
             let samples = ctx.store.sample_sizes(stream, through, &elsewhere.parts(&ctx.store, stream));
             let (oldest, rest) = samples.split_at(SAMPLES.min(samples.len()));
             let spacing = rest.len().div_ceil(SAMPLES).max(1);

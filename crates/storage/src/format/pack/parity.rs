@@ -8,11 +8,12 @@
 //! parity   one stripe for each group       between the extent's last section and its table
 //! ```
 //!
+//! A bundle in a segment has the same, in [the item after it](crate::format::item::MetaRecord::Parity).
+//!
 //! Parity says which bits are wrong, but not in which stripe. So each is tried in turn against the section's checksum.
 
 use std::ops::Range;
 
-use super::Section;
 use crate::format::BLOCK_BYTES;
 
 const STRIPES_IN_A_GROUP: u64 = 64;
@@ -32,9 +33,9 @@ impl Stripes {
         Self { sections, width: 1 << widest.ilog2() }
     }
 
-    /// Each group that has some of the section, and where its parity is.
-    pub fn groups_of(&self, section: &Section) -> impl Iterator<Item = (Range<u64>, Range<u64>)> {
-        let (Range { start, end }, range) = (self.sections.clone(), section.range());
+    /// Each group that has some of the range, and where its parity is.
+    pub fn groups_of(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Range<u64>)> {
+        let Range { start, end } = self.sections.clone();
         (group_at(start, range.start)..=group_at(start, range.end.min(end).saturating_sub(1))).map(
             move |group| {
                 let edge = |group: u64| {
@@ -90,20 +91,27 @@ impl ParityWriter {
     }
 }
 
-/// Mends a section's `stored` bytes, if all their damage is in one stripe of the group that was read at `offset`.
-pub fn mend(section: &Section, stored: &mut [u8], offset: u64, group: &[u8], mut parity: Vec<u8>) {
-    if parity.is_empty() || section.is_intact(stored) {
+/// Mends the `stored` bytes, if all their damage is in one stripe of the group that was read at `offset`.
+pub fn mend(
+    stored_at: u64,
+    stored: &mut [u8],
+    is_intact: impl Fn(&[u8]) -> bool,
+    offset: u64,
+    group: &[u8],
+    mut parity: Vec<u8>,
+) {
+    if parity.is_empty() || is_intact(stored) {
         return;
     }
     add_to(&mut parity, offset, group);
     let mut start = 0;
     while start < stored.len() {
-        let wrong_bits = &parity[((section.offset + start as u64) % parity.len() as u64) as usize..];
+        let wrong_bits = &parity[((stored_at + start as u64) % parity.len() as u64) as usize..];
         let toggle = |stored: &mut [u8]| {
             stored[start..].iter_mut().zip(wrong_bits).for_each(|(byte, bits)| *byte ^= bits)
         };
         toggle(stored);
-        if section.is_intact(stored) {
+        if is_intact(stored) {
             return;
         }
         toggle(stored);
