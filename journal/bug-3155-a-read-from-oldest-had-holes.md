@@ -4,8 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That is common if several regions write its shards while entries expire. It can also be so while a split keeps older entries for another region, in a region that was just restored or added,
-between two topics, or if a replica lags at that moment.
+**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That can be so while a split keeps older entries for another region, in a region that was just restored or added, or between two topics.
 
 **How to avoid it.** Read from a time that is within the retention. That fails if any entry is missing.
 
@@ -17,7 +16,15 @@ between two topics, or if a replica lags at that moment.
 All that it so passes has expired here, and every region has admitted it.
 
 An independent test of that fix still had holes in 68 of 97 reads, with two regions writing one shard. The horizon by age paired the lanes' last reported epoch with the newest admissions, and so was no place in the order. Each lane now reports both together. While a lane is down, remote entries therefore stop expiring, as local ones do.
-**That was not enough:** the script still has holes in 43 of 92 reads, though the simulator's test passes. The cause is not known.
+**That was not enough:** the script still had holes in 43 of 92 reads, though the simulator's test passed.
+
+The real run gave the cause. The command line had no holes, and nor had Python with a topic that it had looked up. The script read the topic that `create_topic` returned, whose count of shards was not yet settled, and so read every lane.
+Three readers in four took their admissions from a lane with no entries. Its trims were 30 epochs ahead, and logged no horizon, since they dropped no entry. The reader passed the remote entries that they had placed, and not the local ones between those.
+A trim that drops admissions now logs its horizon too.
+
+Two races went with it. The replica that was asked for the horizon could be behind the one that told of the trim, so the reader now asks both. And the reader forgot that it had been overtaken if its pages came before that answer.
+
+A reader that has passed no remote entry and met no cutoff no longer skips to the horizon. Stamps are then the order, so it begins just after the last entry that its shards have lost.
 
 Two simpler ways would have hidden entries that must be kept. A copy's first record may show another region's trim, and not this one's. And a lane without shards of a topic takes that topic's cutoff to be the region's.
 
@@ -25,5 +32,5 @@ Two simpler ways would have hidden entries that must be kept. A copy's first rec
 
 **Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
 
-**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and `nor_has_it_any_while_two_regions_write_one_shard`. The horizon by size has no such test. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
+**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and the three `nor_has_it_any_…` after it. Mutant 3155. The horizon by size has no such test. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
 In its one run, before the horizon was mended, 1 of 61 readers lacked five remote entries. That reader began as two nodes were wiped, and the cause was not traced.

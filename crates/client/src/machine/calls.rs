@@ -308,11 +308,16 @@ impl Calls {
 
     /// The call's answer, if it has come. That ends the call.
     pub fn take(&mut self, id: CallId) -> Option<Response> {
-        let call = self.calls.get_mut(&id)?;
-        let answer = call.answer.take()?;
-        self.owners.get_mut(&call.mailbox)?.calls.remove(&id);
-        self.calls.remove(&id);
+        let answer = self.calls.get_mut(&id)?.answer.take()?;
+        self.forget(id);
         Some(answer)
+    }
+
+    /// Ends a call that is not a read. A later answer is ignored.
+    pub fn forget(&mut self, id: CallId) {
+        if let Some(owner) = self.calls.remove(&id).and_then(|call| self.owners.get_mut(&call.mailbox)) {
+            owner.calls.remove(&id);
+        }
     }
 
     /// A read's next answer, and who gave it.

@@ -78,7 +78,8 @@ pub(crate) struct Horizons {
     pub shortened_in: Epoch,
     /// When the lane sent the last [`Usage`] that came before them. Their lease counts from then.
     pub asked: HeadTime,
-    /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention meanwhile.
+    /// Later epochs must stay: the lane has yet to close them, or some region has yet to admit them, or may have changed
+    /// a topic's retention meanwhile.
     pub shipped: EpochVector,
     pub empty: EmptyEpochs,
 }

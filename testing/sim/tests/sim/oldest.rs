@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use sennit::{Bookmark, ReadError, Retain, Session, Start, Until};
 use sennit_protocol::messages::HeadMessage;
-use sennit_sim::{Shape, World};
+use sennit_sim::{Party, SessionId, Shape, World};
 use sennit_wire::{Lane, Origin, ReadAnswer, Response};
 
 const STEP: Duration = Duration::from_millis(5);
@@ -47,7 +47,7 @@ fn assert_no_read_is_overtaken(delay: Duration) {
     world.finish();
 }
 
-/// One lane is trimmed past an entry that another still has. A reader that has lost nothing gets it.
+/// One lane is trimmed past an entry that another still has, but has dropped nothing as new of the shard that is read.
 #[test]
 fn a_read_from_the_oldest_entry_gets_what_one_lane_keeps_behind_another_lanes_trim() {
     let mut shape = Shape::plain(1);
@@ -56,7 +56,7 @@ fn a_read_from_the_oldest_entry_gets_what_one_lane_keeps_behind_another_lanes_tr
     world.drop_messages(|it| matches!(it.to_head(), Some((Lane(1), HeadMessage::Horizons(..)))));
     let session = world.new_session(Origin(0));
     // Shards 0 and 3 share a lane.
-    let [kept, _] = [1, 3].map(|shard| world.append_in_turn(session, shard, 1));
+    let [_, kept, _] = [0, 1, 3].map(|shard| world.append_in_turn(session, shard, 1));
     world.run_for(Duration::from_secs(3));
     let reader = world.read(session, &[0, 1], Start::Oldest, Until::End);
     world.run_until("the read to end", |it| it.reading(reader).ending.is_some());
@@ -111,19 +111,56 @@ fn a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire() 
 /// BUG-3155.
 #[test]
 fn nor_has_it_any_while_two_regions_write_one_shard() {
+    assert_no_holes(&[0], |_, _, _| {});
+}
+
+/// BUG-3155. The reader may take its admissions from a lane with no entries, whose trims are ahead.
+#[test]
+fn nor_has_it_any_if_it_also_reads_empty_shards() {
+    assert_no_holes(&[1, 0, 2], |world, round, _| {
+        if round == 200 {
+            world.drop_messages(|it| matches!(it.to_head(), Some((Lane(1), HeadMessage::Horizons(..)))));
+        }
+    });
+}
+
+/// BUG-3155. One replica says how far retention has got, and another, which has got further, gives the remote entries.
+#[test]
+fn nor_has_it_any_while_a_replica_lags() {
+    for place in 0..3 {
+        assert_no_holes(&[0], |world, round, reading| {
+            if round == 300 {
+                let late = Party::Node(world.replicas(Origin(0), Lane(0))[place]);
+                let reader = Party::Client(world.client_of(reading));
+                world.drop_messages(move |it| match it.response() {
+                    Some(response) => it.to == reader && matches!(response, Response::Routes { .. }),
+                    None => {
+                        matches!((it.from, it.to), (Party::Node(_), Party::Node(_)))
+                            && [it.from, it.to].contains(&late)
+                    }
+                });
+            }
+        });
+    }
+}
+
+/// Reads these shards again and again, while two regions write the first and its entries expire.
+fn assert_no_holes(shards: &[u32], before_round: impl Fn(&mut World, u32, SessionId)) {
     let mut shape = Shape::plain(2);
     shape.storage.retain_age = Some(Duration::from_secs(2));
     let mut world = World::healthy(shape);
     let sessions = [Origin(0), Origin(1)].map(|region| world.new_session(region));
-    let follower = world.read(sessions[0], &[0], Start::Beginning, Until::Forever);
-    let mut reads = Vec::new();
+    let follower = world.read(sessions[0], &shards[..1], Start::Beginning, Until::Forever);
+    let (reading, mut reads) = (world.new_session(Origin(0)), Vec::new());
     for round in 0..600 {
-        sessions.into_iter().for_each(|session| _ = world.append(session, &[0]));
+        before_round(&mut world, round, reading);
+        sessions.into_iter().for_each(|session| _ = world.append(session, &shards[..1]));
         world.run_for(Duration::from_millis(10));
         if round % 20 == 19 {
-            reads.push(world.read(sessions[0], &[0], Start::Oldest, Until::End));
+            reads.push(world.read(reading, shards, Start::Oldest, Until::End));
         }
     }
+    world.clear_filter();
     world.run_for(Duration::from_secs(1));
     let all = &world.reading(follower).delivered;
     let starts = Vec::from_iter(reads.into_iter().map(|read| {

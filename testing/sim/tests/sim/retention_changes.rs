@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::{GroupOptions, Metadata, ReadError, Retain, Start, Until};
 use sennit_protocol::messages::{
-    HeadMessage, Message, ReplicationMessage, RetentionMessage, ShippingMessage,
+    AtomicMessage, HeadMessage, Message, ReplicationMessage, RetentionMessage, ShippingMessage, ToParticipant,
 };
 use sennit_sim::{AppendId, Envelope, Fate, Party, SessionId, Shape, World};
 use sennit_storage::{MemoryDisk, Space};
@@ -45,6 +45,48 @@ fn read(world: &mut World, region: Origin, topic: ShardSet) -> Result<Vec<Append
     let id = world.read_sets(session, vec![topic], (Start::Beginning, None), Until::End);
     world.run_until("the end of a read", |world| world.reading(id).ending.is_some());
     world.reading(id).ending.clone().unwrap().map(|()| world.reading(id).delivered.clone())
+}
+
+/// BUG-3740. Beside a topic that is kept for ever, cutoffs do retention's work. Otherwise whole records go.
+#[test]
+fn retain_bytes_does_not_pass_an_atomic_entry_that_has_yet_to_be_stored() {
+    for other in [Retain::Forever, Retain::Default] {
+        let mut shape = Shape { trims_shards: true, ..Shape::of(&[3], 2, 2) };
+        shape.storage.retain_bytes = Some(50_000);
+        let mut world = World::healthy(shape);
+        let (session, filler) = (world.new_session(EAST), world.new_session(EAST));
+        create(&mut world, session, "other", other);
+        let ledger = create(&mut world, session, "ledger", Retain::Default);
+        let lane = world.shape().cluster.layout().lane_of(ledger.known_shards().next().unwrap());
+        world.drop_messages(move |it| match it.to_head() {
+            Some((to, HeadMessage::ClockUpdate { steps, .. })) if to == lane => steps
+                .iter()
+                .any(|it| matches!(it, AtomicMessage::ToParticipant(ToParticipant::Commit { .. }))),
+            _ => false,
+        });
+        let sets = [ShardSet::from(1 - u32::from(lane.0)), ledger];
+        // Each writer has its own choice of coordinator.
+        let atomics = [(); 6].map(|()| {
+            let writer = world.new_session(EAST);
+            world.append_to(writer, &sets, Metadata::default())
+        });
+        for number in 0..40 {
+            world.run_for(SECOND / 50);
+            let append = world.append_sized(filler, &[number % 2], 8000);
+            world.await_append(append).unwrap();
+        }
+        world.run_for(SECOND);
+        world.set_retention(world.client_of(filler), "ledger", Retain::Forever);
+        world.run_for(3 * SECOND);
+        let head = world.server(world.replicas(EAST, lane)[0]).unwrap();
+        let tip = head.store().tip(Stream { lane, origin: EAST });
+        assert!(tip.closed.0 + 10 < tip.clock.epoch().0, "no slot was held open");
+        world.clear_filter();
+        atomics.iter().for_each(|it| _ = world.await_append(*it).unwrap());
+        world.run_for(SECOND);
+        assert_eq!(read(&mut world, EAST, ledger).map(|got| got.len()), Ok(atomics.len()));
+        world.finish();
+    }
 }
 
 /// BUG-3094.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Expired, Lane, Origin, PerOrigin, Refusal, Request, Response, Selection, Shard,
-    SharedCutoff, Stamp, Stream, TopicId, shard_ranges,
+    Bookmark, BookmarkPart, Expired, Lane, NodeId, Origin, PerOrigin, Refusal, Request, Response, Selection,
+    Shard, SharedCutoff, Stamp, Stream, Time, TopicId, shard_ranges,
 };
 
 use crate::machine::OpContext;
@@ -13,14 +13,21 @@ use crate::machine::calls::{CallId, Target};
 /// Asks where what is left of a reader's shards begins, in each of their streams.
 #[derive(Default)]
 pub struct FindCutoffs {
-    /// None once it has been answered.
-    pub calls: BTreeMap<Stream, Option<CallId>>,
+    /// To any replica, or to a witness. None once it has been answered.
+    pub calls: BTreeMap<(Stream, Option<NodeId>), Option<CallId>>,
+    /// The nodes that may have told the reader of a trim. Another replica may have yet to hear of that trim's horizon.
+    witnesses: BTreeSet<(Stream, NodeId)>,
+    began_at: Option<Time>,
     found: BTreeMap<Shard, PerOrigin<Stamp>>,
     /// The furthest horizons on each topic's lanes. None is the numbered shards.
     expired: BTreeMap<Option<TopicId>, Expired>,
 }
 
 impl FindCutoffs {
+    pub fn with_witnesses(witnesses: BTreeSet<(Stream, NodeId)>) -> Self {
+        Self { witnesses, ..Self::default() }
+    }
+
     /// Gives the cutoffs once every stream has answered.
     pub fn poll(
         &mut self,
@@ -29,10 +36,21 @@ impl FindCutoffs {
     ) -> Result<Option<Vec<SharedCutoff>>, Refusal> {
         for (lane, selection) in lanes {
             for origin in (0..ctx.view.origins).map(Origin) {
-                self.poll_stream(ctx, ctx.view.layout.stream_of(*lane, origin), selection)?;
+                let stream = ctx.view.layout.stream_of(*lane, origin);
+                self.poll_stream(ctx, stream, None, selection)?;
+                let witnesses = self.witnesses.iter().filter(|(of, _)| *of == stream);
+                for node in Vec::from_iter(witnesses.map(|(_, node)| *node)) {
+                    self.poll_stream(ctx, stream, Some(node), selection)?;
+                }
             }
         }
-        let is_done = self.calls.values().all(Option::is_none);
+        // A witness may have failed since. The other replicas have had time to catch up by then.
+        let deadline = *self.began_at.get_or_insert(ctx.now) + ctx.view.tuning.resend_after;
+        let mut awaited = self.calls.iter().filter(|(_, call)| call.is_some());
+        let is_done = awaited.all(|((_, witness), _)| witness.is_some() && ctx.has_come(deadline));
+        if is_done {
+            self.calls.values_mut().filter_map(Option::take).for_each(|call| ctx.calls.forget(call));
+        }
         Ok(is_done.then(|| SharedCutoff::group(self.found.clone().into_iter())))
     }
 
@@ -57,11 +75,12 @@ impl FindCutoffs {
         &mut self,
         ctx: &mut OpContext,
         stream: Stream,
+        witness: Option<NodeId>,
         selection: &Selection,
     ) -> Result<(), Refusal> {
         let request = |id| Request::Cutoffs { id, stream, selection: selection.clone() };
-        let call =
-            self.calls.entry(stream).or_insert_with(|| Some(ctx.ask(Target::Replica(stream.lane), request)));
+        let target = witness.map_or(Target::Replica(stream.lane), Target::Node);
+        let call = self.calls.entry((stream, witness)).or_insert_with(|| Some(ctx.ask(target, request)));
         match call.and_then(|call| ctx.calls.take(call)) {
             None => {}
             Some(Response::Cutoffs { cutoffs, expired, .. }) => {

@@ -1,11 +1,11 @@
 //! One pass of a reader: from where it was opened until it ends, or must be opened again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::task::Poll;
 
 use sennit_wire::{
-    Anchor, Bookmark, KeysDigest, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection, SharedCutoff,
-    SignedCommit, SignedPositions, Stamp, Time,
+    Anchor, Bookmark, KeysDigest, Lane, NodeId, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection,
+    SharedCutoff, SignedCommit, SignedPositions, Stamp, Stream, Time,
 };
 
 use super::cursor::Cursor;
@@ -60,6 +60,8 @@ pub struct Pass {
     pub lead: Option<Lead>,
     /// While it is seeking, and has yet to hear how far each shard is trimmed.
     pub find_cutoffs: Option<FindCutoffs>,
+    /// While it is seeking: the nodes that have answered its reads.
+    witnesses: BTreeSet<(Stream, NodeId)>,
     /// It has an end, but began before that could be found.
     pub end_search: Option<Box<EndSearch>>,
     /// Since when it has been delivering new entries while it looks for its end.
@@ -110,6 +112,7 @@ impl Pass {
             is_seeking: false,
             lead: None,
             find_cutoffs: None,
+            witnesses: BTreeSet::new(),
             end_search: None,
             following_since: None,
             is_merged: false,
@@ -365,8 +368,8 @@ impl Pass {
         {
             let (before, is_trimmed) = (self.bookmark.clone(), !cutoffs.is_empty());
             skip_cutoffs(&mut self.bookmark, cutoffs);
-            // Shards that have lost nothing have no holes.
-            if is_trimmed || self.lead.is_some() {
+            // With only local entries, the newest stamp that any shard has lost is already a place in the order.
+            if is_trimmed || self.bookmark.began.iter().any(|(origin, _)| origin != ctx.view.origin) {
                 self.find_cutoffs.iter().for_each(|find| find.skip_expired(&mut self.bookmark));
             }
             (self.find_cutoffs, has_news) = (None, true);
@@ -440,6 +443,7 @@ impl Pass {
             let origin = cursor.stream.origin;
             while let Some(Answered { node, answer, decoded }) = ctx.calls.take_read(cursor.call) {
                 has_news = true;
+                self.witnesses.extend(self.is_seeking.then_some((cursor.stream, node)));
                 match answer {
                     ReadAnswer::Page(page) => accept(ctx, cursor, node, *page, decoded),
                     // The read was sent again from an earlier place, and what is gone has been fetched already.
@@ -472,7 +476,10 @@ impl Pass {
         if !admissions.is_asking {
             return Ok(has_news);
         }
-        match ctx.take_read(admissions.call) {
+        let answered = ctx.calls.take_read(admissions.call);
+        let stream = Stream { lane: admissions.lane(), origin: here };
+        self.witnesses.extend(answered.as_ref().filter(|_| self.is_seeking).map(|it| (stream, it.node)));
+        match answered.map(|it| it.answer) {
             None => return Ok(has_news),
             Some(ReadAnswer::Page(page)) => {
                 if self.is_seeking {
@@ -505,7 +512,9 @@ impl Pass {
 
     fn begin_again(&mut self, ctx: &mut OpContext, start: PerOrigin<Stamp>) {
         ctx.cancel_all();
-        self.find_cutoffs.iter_mut().for_each(|find| *find = FindCutoffs::default());
+        self.find_cutoffs
+            .iter_mut()
+            .for_each(|find| *find = FindCutoffs::with_witnesses(self.witnesses.clone()));
         self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
         let groups = self.scope.groups(ctx.view, &self.bookmark, start);
         let old = std::mem::replace(&mut self.merge, Merge::new(ctx, &groups, start));

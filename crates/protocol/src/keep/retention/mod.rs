@@ -305,7 +305,9 @@ impl Trimmer {
         if self.lane == ctx.setup.layout.epoch_lane() && self.may_name_false_witness(ctx, builder, regions) {
             return;
         }
-        if trim.through.entries > before.entries
+        // A reader passes the remote entries that a dropped admission placed, whichever lanes they are on.
+        let drops_admissions = origin == ctx.setup.origin && deps != before.deps;
+        if (trim.through.entries > before.entries || drops_admissions)
             && let Some(expired) = self.policy.in_force(ctx, shipped)
         {
             let all = within(&expired.lowest(), &expired.shipped);
@@ -471,8 +473,10 @@ impl Trimmer {
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
         for lane in (0..ctx.setup.layout.lanes).map(Lane) {
-            let asked = self.usages.get(&lane).map(|usage| usage.sent).unwrap_or_default();
-            let horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
+            let (asked, closed) = self.usages.get(&lane).map(|it| (it.sent, it.closed)).unwrap_or_default();
+            let mut horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
+            // T9: an open epoch can still gain an entry, which may be stored under another policy.
+            horizons.shipped[ctx.setup.origin] = shipped[ctx.setup.origin].min(closed);
             ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(horizons)));
         }
     }
