@@ -32,6 +32,28 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
     read_everything(world, faults);
     demand_rest(world, faults, rest);
     read_from_the_beginning(world, faults);
+    demand_merges(world, faults);
+}
+
+/// A merge may wait for room, but only until there is some.
+fn demand_merges(world: &mut World, faults: &Faults) {
+    if holdings::untidy_stream(world, false).is_none() {
+        return;
+    }
+    trace!("lifting the quotas");
+    if world.shape.storage.max_bytes.take().is_some() {
+        for region in world.regions() {
+            world.declare_troubled(region);
+            for node in world.nodes_of(region) {
+                world.crash(node);
+                converge(world, faults);
+            }
+        }
+    }
+    world.outwait(|world| {
+        attend(world, faults);
+        holdings::untidy_stream(world, false)
+    });
 }
 
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
@@ -178,7 +200,7 @@ fn demand_rest(world: &mut World, faults: &Faults, rest: Duration) {
         match world.now() - since < rest {
             true => Some(format!("an idle cluster keeps writing: node {writer:?}")),
             false => health::obstacle(world)
-                .or_else(|| holdings::untidy_stream(world))
+                .or_else(|| holdings::untidy_stream(world, true))
                 .or_else(|| archives::obstacle(world))
                 .or_else(|| {
                     world.status().problems.first().map(|problem| format!("status is not healthy: {problem}"))

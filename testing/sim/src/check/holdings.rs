@@ -248,7 +248,7 @@ fn judge_gaps(world: &World, node: NodeId, store: &Store, stream: Stream) {
 }
 
 /// The first stream that a settled cluster has left with a surplus copy, or in too many ranges.
-pub fn untidy_stream(world: &World) -> Option<String> {
+pub fn untidy_stream(world: &World, may_lack_room: bool) -> Option<String> {
     world.regions().into_iter().find_map(|region| {
         streams(world).find_map(|stream| {
             let nodes = world.nodes_of(region).into_iter();
@@ -261,7 +261,7 @@ pub fn untidy_stream(world: &World) -> Option<String> {
             let layout = Layout { world, stream, admitted, archived, servers };
             layout
                 .surplus()
-                .or_else(|| layout.excess_of_ranges())
+                .or_else(|| layout.excess_of_ranges(may_lack_room))
                 .map(|obstacle| obstacle + &layout.extents())
         })
     })
@@ -368,14 +368,14 @@ impl Layout<'_> {
         self.world.cluster.nodes().find(|(_, it)| it.id == node).map_or("", |(_, it)| &it.zone)
     }
 
-    fn excess_of_ranges(&self) -> Option<String> {
+    fn excess_of_ranges(&self, may_lack_room: bool) -> Option<String> {
         let is_movable = |(node, server, range): &(NodeId, &Server, HeldRange)| {
             let (store, tip) = (server.store(), server.store().tip(self.stream).position.index);
             let is_growing = server.is_member(self.stream.lane) && range.last == tip;
             !is_growing
                 && store.pieces(self.stream, range.indexes()).all(|it| !self.is_pinned(store, &it))
                 && self.keeps_its_zones_without(*node, range)
-                && !self.lacks_room(range)
+                && !(may_lack_room && self.lacks_room(range))
         };
         let movable: Vec<_> =
             self.ranges().filter(is_movable).map(|(node, _, range)| (node, range.indexes())).collect();
