@@ -73,6 +73,12 @@ impl RemoteRegions {
         self.regions.get(&origin).is_some_and(|it| it.is_reachable(now))
     }
 
+    /// Whether it is out of reach even through a third region.
+    pub fn has_no_path(&self, now: Time, origin: Origin) -> bool {
+        let relayed = self.regions.get(&origin).and_then(|it| it.relayed);
+        !self.is_reachable(now, origin) && relayed.is_none_or(|at| now - at >= REGION_UNREACHABLE_TIMEOUT)
+    }
+
     /// Whether it has been reachable for so long that the other links of the same heal would be back too.
     pub fn is_stable(&self, now: Time, origin: Origin) -> bool {
         self.regions
@@ -447,10 +453,6 @@ impl RemoteRegions {
     }
 
     pub fn reports(ctx: &NodeContext) -> Vec<RegionReport> {
-        let is_relayed = |origin| {
-            let relayed = ctx.known.regions.regions.get(&origin).and_then(|it| it.relayed);
-            relayed.is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT)
-        };
         let heard_at =
             |origin| ctx.known.regions.regions.get(&origin).and_then(|it| it.heard.max(it.relayed));
         let report = |origin| RegionReport {
@@ -462,7 +464,7 @@ impl RemoteRegions {
             retired: ctx.map.retired.contains(&origin),
             is_recreated: ctx.known.regions.regions.get(&origin).is_some_and(|region| region.is_recreated),
             met: ctx.map.region_uuids.is_known(origin),
-            has_no_path: !ctx.known.regions.is_reachable(ctx.now, origin) && !is_relayed(origin),
+            has_no_path: ctx.known.regions.has_no_path(ctx.now, origin),
             disagrees_about: ctx.known.regions.regions.get(&origin).and_then(|it| it.disagrees_about),
         };
         ctx.remote_origins().map(report).collect()

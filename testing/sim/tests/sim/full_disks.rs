@@ -276,3 +276,63 @@ fn a_full_disk_is_compacted_until_its_node_can_take_lanes() {
     world.fill_disk(node, None);
     world.finish();
 }
+
+/// Appends entries that do not compress, with a pause after each, until one is refused. Returns how many were taken.
+fn append_noise(world: &mut World, region: Origin, count: usize, bytes: usize, pause: Duration) -> usize {
+    let (process, mut random) = (world.new_process(region), fastrand::Rng::with_seed(world.now().0));
+    let is_taken = |_: &usize| {
+        let (session, mut data) = (process.client().session(), vec![0; bytes]);
+        random.fill(&mut data);
+        let result = world.block_on(&process, async move { session.append(0, data).await });
+        world.run_for(pause);
+        result.is_ok()
+    };
+    (0..count).take_while(is_taken).count()
+}
+
+/// Three regions whose disks of 8 MiB have 4.5 MB that stays.
+fn regions_with_history(retain_age: Option<Duration>) -> World {
+    let mut shape = Shape::of(&[3, 3, 3], 1, 1);
+    (shape.storage.max_bytes, shape.storage.reserve_bytes) = (Some(8 << 20), 256 << 10);
+    (shape.storage.retain_age, shape.storage.compact_after) = (retain_age, Some(SECOND / 2));
+    let mut world = World::healthy(shape);
+    assert_eq!(append_noise(&mut world, EAST, 15, 300_000, SECOND / 2), 15);
+    // Compaction frees the padding, of which the writer has more.
+    world.run_for(5 * SECOND);
+    world
+}
+
+/// BUG-3741.
+#[test]
+fn backlogs_fit_beside_the_entries_that_stay() {
+    for retain_age in [Some(3600 * SECOND), None] {
+        let mut world = regions_with_history(retain_age);
+        (0..3).for_each(|region| world.isolate(Origin(region)));
+        world.run_for(3 * SECOND);
+        for region in (0..3).map(Origin) {
+            let taken = append_noise(&mut world, region, 100, 50_000, STEP);
+            assert!((8..100).contains(&taken), "the split took {taken} entries");
+        }
+        world.mend_all();
+        world.run_for(20 * SECOND);
+        let status = world.status();
+        assert!(status.healthy, "{status}");
+    }
+}
+
+/// BUG-3742.
+#[test]
+fn history_that_is_repaired_in_a_split_is_no_backlog() {
+    let mut world = regions_with_history(Some(3600 * SECOND));
+    world.isolate(EAST);
+    for node in [NodeId(0), NodeId(1)] {
+        world.wipe(node);
+        world.start(node);
+        assert_eq!(append_noise(&mut world, EAST, 30, 100, 5 * STEP), 30);
+        world.run_for(5 * SECOND);
+        let store = world.server(node).unwrap().store();
+        assert!(store.used_bytes() > 4_500_000);
+        assert!(store.held_back_bytes() < Some(100_000), "{:?} are held back", store.held_back_bytes());
+    }
+    assert_eq!(append_noise(&mut world, EAST, 5, 100, STEP), 5);
+}

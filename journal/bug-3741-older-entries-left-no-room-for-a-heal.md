@@ -1,0 +1,23 @@
+# BUG-3741: older entries left no room for a heal
+
+2027-01-09. Severity: high. Status: **partly fixed**.
+
+**Kind.** Outages and stalls.
+
+**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with much less free space than the others, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
+
+**How to avoid it.** Give the regions about the same free space, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
+
+**How it showed.** An independent test of full disks wrote a script for it, with a topic that is kept for ever. A review had noted that regions with no retention can fill up in a split, and then need larger disks.
+
+**The cause.** A region's [share](23-room-for-the-others.md) was of the whole disk, though older entries may take most of that. Without retention there was no share, though a trim too frees only what every region has admitted.
+
+**The fix.** A backlog may also take only `1 / (regions + 1)` of the room that older entries leave, with or without retention. Those that `retain_bytes` would drop count as room. With a bucket, all do.
+
+The second limit applies only in a split, or once over a segment is held back. Otherwise a healthy disk would never quite fill, and it is filling that moves lanes away.
+
+**The cost.** A split refuses appends sooner on a disk that is mostly full. With no retention and three regions, it lasts for a quarter of the free space, and not all of it.
+
+**What is left.** Regions do not tell each other their free space, and a node does not know which of its newest entries a topic will keep. Neither has a test.
+
+**The test.** `backlogs_fit_beside_the_entries_that_stay`. Mutant 3741.
