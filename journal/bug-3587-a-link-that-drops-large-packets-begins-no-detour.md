@@ -12,4 +12,4 @@ Counting repeated stalls was the other choice, but an overloaded node causes tho
 
 **Cost.** 10 kB for each such connection, and for a client one more round trip.
 
-**Tests.** `a_client_whose_link_drops_large_packets_appends_by_a_detour`, `status_names_a_link_that_drops_large_packets_until_it_is_mended`, and its script in [testing/reproductions](../testing/reproductions/list.txt). All use a proxy, and none a real MTU.
+**Tests.** `a_client_whose_link_drops_large_packets_appends_by_a_detour`, `status_names_a_link_that_drops_large_packets_until_it_is_mended`, and its script in [testing/reproductions](../testing/reproductions/list.txt). Both tests failed without the fix. All use a proxy, and none a real MTU.

@@ -17,4 +17,4 @@ So each replica reports which entries are older than its own membership. If anot
 
 **Cost.** After a power cut, `status` waits for the whole of the old backlog. Until then `lag_ms` and the metric are the greater of the dated age and the time since the restart.
 
-**Tests.** `a_wrong_clock_is_not_lag`, `clocks_that_were_fast_hide_no_lag` with mutant 3600, and `a_restart_after_a_fast_clock_hides_no_backlog`.
+**Tests.** `a_wrong_clock_is_not_lag`, `clocks_that_were_fast_hide_no_lag` with mutant 3600, and `a_restart_after_a_fast_clock_hides_no_backlog`, which failed without the second.

@@ -17,4 +17,4 @@ Each node's report now has its own names for the regions. `retire` is the only o
 
 **Cost.** A region cannot be retired in the middle of its renaming. A reader still labels entries with its own file's names.
 
-**Test.** `a_cluster_file_that_swaps_two_other_regions_is_refused`, and `adoptions/a_file_with_another_region_in_a_place_retires_it.py`.
+**Test.** `a_cluster_file_that_swaps_two_other_regions_is_refused`, which failed without either fix, and `adoptions/a_file_with_another_region_in_a_place_retires_it.py`.

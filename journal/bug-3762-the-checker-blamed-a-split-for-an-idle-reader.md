@@ -4,7 +4,7 @@
 
 **How it showed.** Seeds 95000894 and 95002222 failed on 08716b1b. In each, a read to the end had no answer for 0.7 or 1.5 s in a split.
 
-**Cause.** The simulator's crowd leaves some readers unpolled for up to 2 s, and did not record that. In the first seed every page had come within 20 ms.
+**Cause.** The simulator's crowd leaves some readers unpolled for up to 2 s, and did not record that. The two were left for 0.69 and 1.45 s, and each ended as soon as it was polled.
 Both seeds have a weak node, which was a false lead.
 
 **Fix.** The history has `read_paused`. The waits before and after a pause are each judged, and a follower that is paused is no witness of a late heal.
