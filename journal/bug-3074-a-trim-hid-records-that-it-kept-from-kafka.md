@@ -16,6 +16,7 @@ So they count as coming first, and the kept ones take the offsets just before `f
 An independent test found an old commit among them out of range, so a commit that may be from 0.5.0 is now answered by its bookmark. Only its script shows that, since it needs that release.
 
 That is not done behind what the region's own retention has taken. Such records are about to expire, and their offsets would change at each step.
+A trial after a split of 28 s, with a topic's retention and then the region's at 30 s, found no such record. Each region expired its records in its own order.
 
 **Cost.** Held entries take space until the entry before them goes: about a round trip's worth, or a split's. A trim takes a few more round trips, and a search for each shard in which it leaves gaps. It fails, and may be repeated, if counts are unavailable.
 A consumer beyond the oldest record is not told of a gap, since Kafka's protocol could only send it back to the beginning. Holds are in store format 7.
