@@ -371,7 +371,7 @@ impl GroupState {
     /// A reset replaces places, but undoes no move that it had not heard of, and hides no work that two regions did.
     fn merge_terms_from_before_reset(&mut self, terms: &Terms, places: &Bookmark, time_ms: u64) {
         let former = self.terms.claim.home;
-        self.terms.merge(|| self.progress.row().places().bookmark(), terms, places, time_ms);
+        self.terms.merge(|| self.progress.row().furthest(), terms, places, time_ms);
         match (former, self.terms.claim.home) {
             (Home::Region(former), Home::EveryRegion) => self.progress.unshare_work(former),
             (Home::EveryRegion, Home::Region(_)) => self.progress.share_rows(),
@@ -952,12 +952,7 @@ impl GroupLog {
         if former.is_creating() && !terms.claim.is_creating() && terms.has_heard_of(&state.terms) {
             state.progress = progress.clone();
         }
-        state.terms.merge(
-            || state.progress.row().places().bookmark(),
-            &terms,
-            &plan.places.0,
-            time_ms(entry),
-        );
+        state.terms.merge(|| state.progress.row().furthest(), &terms, &plan.places.0, time_ms(entry));
         if !has_lost {
             if plan.summary().is_none() {
                 state.progress.set_legacy_start(entry.origin(), progress.row().start());

@@ -62,6 +62,13 @@ impl Row {
         &self.main.reached
     }
 
+    /// How far the work from any start has gone.
+    pub fn furthest(&self) -> Bookmark {
+        let mut furthest = self.places().clone();
+        self.rivals.iter().for_each(|rival| furthest.advance_to(&rival.reached.bookmark()));
+        furthest.bookmark()
+    }
+
     pub fn start(&self) -> StartId {
         self.main.id
     }

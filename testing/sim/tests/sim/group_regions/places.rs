@@ -284,7 +284,24 @@ fn a_home_that_never_did_the_work_is_not_given_it_when_the_group_comes_to_run_in
     shop.wait(7);
     shop.hire(EAST);
     shop.wait(3);
-    assert_eq!(shop.counts_of_payments(), [2; 4]);
+    assert_eq!(shop.payers(), [[WEST, EAST]; 4]);
+}
+
+/// BUG-3722. The west goes back to the east's start, and only then hears that it has lost.
+#[test]
+fn the_work_of_a_loser_with_a_later_start_is_named_though_the_winner_has_no_member() {
+    let mut shop = Shop::open(2, 1);
+    [EAST; 2].into_iter().for_each(|region| shop.order(region));
+    shop.wait(1);
+    shop.world.isolate(EAST);
+    let winner = shop.hire(EAST);
+    shop.hire_from(WEST, Start::Stamp(shop.orders[1]));
+    shop.wait(4);
+    shop.world.kill_client(winner.id);
+    shop.world.mend_all();
+    shop.wait(12);
+    assert_eq!(shop.counts_of_payments(), [1, 2]);
+    assert_eq!([EAST, WEST].map(|region| shop.describe(region).repeated.len()), [1, 1]);
 }
 
 /// BUG-3722. The east's proposal awaits the west's, and both expire there.
