@@ -6,8 +6,8 @@
 
 **The cause.** Each segment with one entry that some region lacked counted whole towards [the share](23-room-for-the-others.md). Repairs write old records into the same segments as appends.
 
-**The fix.** Extents that every region has admitted are left out.
+**The fix.** Extents that every region has admitted are left out. A repair or a compaction ends its extent where the backlog begins.
 
-The first try subtracted only the extents that were still read from. Appends were then refused for a few seconds after each compaction, until the old segments were deleted.
+Without that second rule the simulator's test passed, but the script still had refusals: each lane's last extent had megabytes of history. Extents that compaction had replaced were wrongly blamed first.
 
 **The tests.** `history_that_is_repaired_in_a_split_is_no_backlog`, and `a_repair_in_a_split_counts_as_backlog.py`. Mutant 3742.

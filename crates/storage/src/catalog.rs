@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Cutoffs, EpochVector, Index, Record, Stamp, Stream, StreamState};
+use sennit_wire::{Cutoffs, Epoch, EpochVector, Index, Record, Stamp, Stream, StreamState};
 
 use crate::cache::Cache;
 use crate::extent_map::{Bound, ExtentId, ExtentMap, Piece};
@@ -183,6 +183,15 @@ pub struct Catalog {
     pub segments: BTreeMap<u64, Segment>,
     /// The packs whose directories the disk has failed to read, and their sizes.
     pub unread_packs: Vec<(SegmentId, u64)>,
+    /// The newest epochs that every region has admitted.
+    pub shipped: EpochVector,
+}
+
+/// Whether the record is the first that some region lacks. A repaired or compacted extent ends before it, or else its
+/// history would count as backlog.
+pub fn begins_backlog(shipped: &EpochVector, before: &StreamState, record: &Record) -> bool {
+    let epochs = before.clock.epoch()..record.stream_state().clock.epoch();
+    epochs.contains(&shipped[record.header().stream.origin]) && epochs.start > Epoch(0)
 }
 
 impl Catalog {
@@ -213,6 +222,7 @@ impl Catalog {
             && !(extent.is_bundle || record.is_bundle())
             && let ExtentTable::Draft(draft) = &mut extent.table
             && draft.rows.len() < MAX_EXTENT_ROWS
+            && (index > log.tip.index() || !begins_backlog(&self.shipped, &draft.last, &record))
             && segment.max_extent_bytes.is_none_or(|max| extent.bytes + bytes <= max)
             && draft.rows.last().is_some_and(|last| last.location.offset < row.location.offset)
         {

@@ -31,7 +31,7 @@ impl Store {
     pub fn maintain(&mut self, wall_ms: u64, shipped: &EpochVector) {
         // A clock that has jumped back must not stop the timers, so count that as one usual step.
         let elapsed_ms = wall_ms.checked_sub(self.wall_ms).unwrap_or(USUAL_STEP_MS);
-        (self.wall_ms, self.retention.shipped) = (wall_ms, *shipped);
+        (self.wall_ms, self.catalog.shipped) = (wall_ms, *shipped);
         self.scrubber.wait_ms = self.scrubber.wait_ms.saturating_sub(elapsed_ms);
         self.retries.wait_ms = self.retries.wait_ms.saturating_sub(elapsed_ms);
         self.read_back.pass(elapsed_ms);

@@ -52,6 +52,10 @@ impl DropRules {
     pub fn has_passed(&self, record: &Record) -> bool {
         self.cutoffs.get(&record.header().stream).is_some_and(|it| record.stream_state().clock <= it.default)
     }
+
+    pub fn shipped(&self) -> &EpochVector {
+        &self.shipped
+    }
 }
 
 impl Store {
@@ -116,7 +120,7 @@ impl Store {
             log.cut_before_upload = span([(uploaded, through)].into_iter());
         }
         for (stream, log) in &mut self.catalog.streams {
-            let shipped = Stamp::end_of(self.retention.shipped[stream.origin]);
+            let shipped = Stamp::end_of(self.catalog.shipped[stream.origin]);
             let Some((after, through)) = log.newly_cut.filter(|(after, _)| *after < shipped) else {
                 continue;
             };
@@ -140,7 +144,7 @@ impl Store {
             cutoffs,
             uploaded,
             holds: self.retention.holds.clone(),
-            shipped: self.retention.shipped,
+            shipped: self.catalog.shipped,
             regions: self.retention.regions,
         }
     }

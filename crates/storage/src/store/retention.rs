@@ -33,8 +33,6 @@ const MAX_WAITING_SEGMENTS: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct Retention {
-    /// For each origin, the newest epoch that no other region still needs from here.
-    pub shipped: EpochVector,
     /// How many regions that counts, retired ones included.
     pub regions: u8,
     /// Where each hold on a stream's trimmed entries begins.
@@ -268,7 +266,7 @@ impl Store {
 
     /// The size of the files with entries that some region has yet to admit, less the history that repairs put among those.
     pub fn backlog_bytes(&self) -> u64 {
-        let shipped = &self.retention.shipped;
+        let shipped = &self.catalog.shipped;
         let bytes = |segment: &Segment| {
             let file_bytes = segment.rolled.map_or(self.writer.segment_bytes(), |_| segment.disk_bytes());
             let (mut old_bytes, mut new_bytes) = (0, 0);
