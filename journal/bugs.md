@@ -229,7 +229,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
 | [1843](bug-1843-an-added-region-took-a-lost-name-for-a-new-one.md) | medium | fixed | An added region took a lost writer's name for a new one |
 | [1844](bug-1844-the-ledgers-test-ran-a-stale-program.md) | low | fixed | The ledger's test ran a stale program, which trimmed nothing |
-| [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | **open** | Brief replicas trim nothing behind another region's snapshots |
+| [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | fixed | Brief replicas trimmed nothing behind another region's snapshots |
 | [1860](bug-1860-a-member-never-joined-a-new-group.md) | high | fixed | A member never finished joining a new group |
 | [1880](bug-1880-regions-that-created-a-group-at-once-all-worked.md) | critical | fixed | Regions that created a group at the same moment all worked, with no split |
 | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) | medium | fixed | A long lag counted atomic entries differently from a short one |
@@ -428,7 +428,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3544](bug-3544-devs-topics-were-strict.md) | low | fixed | Topics that `dev` created on first use were strict |
 | [3545](bug-3545-a-woken-member-was-told-that-its-group-lost-entries.md) | critical | fixed | A woken member was told that its group had lost entries |
 | [3546](bug-3546-wrong-clocks-finished-an-old-trim.md) | medium | fixed | Wrong clocks let a replica finish an old trim |
-| [3547](bug-3547-a-join-from-oldest-moves-another-regions-places.md) | critical | **open** | A join from `oldest` moves another region's places |
+| [3547](bug-3547-a-join-from-oldest-moves-another-regions-places.md) | critical | fixed | A join from `oldest` moved another region's places |
 | [3560](bug-3560-the-simulator-demanded-a-merge-that-had-no-room.md) | test | fixed | The simulator demanded a merge that had no room |
 | [3580](bug-3580-a-cut-of-one-channel-began-no-detour.md) | medium | fixed | A cut of one channel began no detour |
 | [3581](bug-3581-a-replays-last-pages-were-sent-again.md) | low | fixed | A replay's last pages were sent again and again |
@@ -437,23 +437,23 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3584](bug-3584-the-last-slow-disk-was-set-aside.md) | low | fixed | Among overloaded disks, the last with long syncs was set aside |
 | [3585](bug-3585-replays-were-held-to-half-of-a-link.md) | low | fixed | Replays were held to half of a link after their first queue |
 | [3586](bug-3586-no-link-opened-over-a-very-long-path.md) | medium | fixed | No link opened over a path with a round trip of over a second |
-| [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | **open** | A link that drops only large packets begins no detour |
+| [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | fixed | A link that drops only large packets begins no detour |
 | [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | **open** | Some one-way cuts took too long to get round |
-| [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | **open** | A wrong clock was shown as lag, or hid it |
-| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | **open** | A client's cluster file could swap two other regions |
+| [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | fixed | A wrong clock was shown as lag, or hid it |
+| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | fixed | A client's cluster file could swap two other regions |
 | [3602](bug-3602-a-killed-restore-lost-its-report.md) | low | fixed | A restore that was killed at its end lost its report |
 | [3603](bug-3603-dev-was-healthy-before-its-settings.md) | low | fixed | `dev` was healthy before it had its settings |
 | [3604](bug-3604-a-seeds-check-began-during-a-stall.md) | test | fixed | A seed's check began during a stall, and a seed that spun was not named |
 | [3610](bug-3610-a-member-from-before-a-region-was-added-committed-unfenced.md) | critical | fixed | A member from before the second region was added committed after it was replaced |
-| [3611](bug-3611-a-rival-with-uneven-places-hid-atomic-entries.md) | critical | **open** | A rival start with uneven places hid atomic entries |
-| [3612](bug-3612-a-group-created-during-an-upgrade-skipped.md) | critical | **open** | A group that both sides created during an upgrade skipped entries |
+| [3611](bug-3611-a-rival-with-uneven-places-hid-atomic-entries.md) | critical | fixed | A rival start with uneven places hid atomic entries |
+| [3612](bug-3612-a-group-created-during-an-upgrade-skipped.md) | critical | fixed | A group that both sides created during an upgrade skipped entries |
 | [3613](bug-3613-an-upgraded-groups-places-still-expired.md) | critical | fixed | After the upgrade, a group's places still expired before its entries |
 | [3614](bug-3614-a-paused-http-caller-held-its-shards.md) | medium | fixed | A paused HTTP worker kept its shards for 19 s |
-| [3615](bug-3615-a-group-in-every-region-could-not-reach-a-new-one.md) | high | **open** | A group that ran in every region could not run in one that was added |
+| [3615](bug-3615-a-group-in-every-region-could-not-reach-a-new-one.md) | high | fixed | A group that ran in every region could not run in one that was added |
 | [3616](bug-3616-a-reset-in-a-split-hid-repeated-work.md) | critical | fixed | A reset in a split hid repeated work, and could undo a forced move |
 | [3617](bug-3617-a-group-in-every-region-forgot-its-members.md) | critical | fixed | A group in every region forgot its live members |
 | [3618](bug-3618-a-salvaged-log-gave-one-regions-work-to-another.md) | critical | fixed | Salvaging a group's log gave one region's work to another |
-| [3619](bug-3619-a-large-group-takes-over-late.md) | low | **open** | A large group takes over late if its leader dies too |
+| [3619](bug-3619-a-large-group-takes-over-late.md) | low | fixed | A large group took over late if its leader died too |
 | [3620](bug-3620-a-new-region-took-the-union-of-all-trims.md) | critical | fixed | A new region took the union of all regions' trims |
 | [3621](bug-3621-an-upgrade-stopped-a-writers-restart-loop.md) | medium | fixed | After the upgrade, a named writer's restart loop stopped for good on a raised topic |
 | [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | **open** | The upgrade from 0.5.0 forgot Kafka groups' members |
@@ -463,6 +463,31 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | **open** | A split made a region wait again for one that was retired |
 | [3634](bug-3634-a-path-through-two-nodes-was-taken-for-a-split.md) | critical | fixed | A path through two nodes of a third region was taken for a split |
 | [3635](bug-3635-a-region-was-retired-on-nobodys-word.md) | critical | fixed | `retire --accept-loss` skipped the drain if no node had answered |
+| [3700](bug-3700-a-fenced-coordinator-refused-commits-for-a-second.md) | medium | fixed | A fenced coordinator refused commits for a second |
+| [3701](bug-3701-a-new-region-took-a-group-that-it-had-yet-to-copy.md) | critical | fixed | A new region took a group that it had yet to copy |
+| [3702](bug-3702-a-failed-search-for-a-time-read-as-no-record.md) | high | fixed | A failed search for a time read as "no record is so late" |
+| [3703](bug-3703-offsetfetch-gave-codes-that-clients-misread.md) | high | fixed | OffsetFetch gave codes that clients misread |
+| [3704](bug-3704-one-lost-batch-failed-every-later-search-for-a-time.md) | medium | fixed | One lost batch failed every later search for a time |
+| [3720](bug-3720-a-rival-with-other-topics-was-ignored.md) | high | fixed | A rival with other topics lost its start, and repeated work in silence |
+| [3721](bug-3721-a-former-home-was-given-anothers-work.md) | critical | fixed | A group in every region gave one region's work to another |
+| [3722](bug-3722-the-start-of-an-unsettled-proposal-was-dropped.md) | high | fixed | The start of an unsettled proposal was dropped |
+| [3740](bug-3740-retention-passed-an-open-slot.md) | critical | fixed | `retain_bytes` passed an atomic entry that had yet to be stored |
+| [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | **open** | Older entries left no room for a heal |
+| [3742](bug-3742-repaired-history-counted-as-backlog.md) | high | fixed | In a split, repaired history counted as backlog |
+| [3745](bug-3745-unreadable-entries-pushed-out-the-log.md) | critical | fixed | Remote entries that nobody could read pushed out the log |
+| [3760](bug-3760-a-first-map-opened-a-lane-on-empty-disks.md) | medium | fixed | A region's first map opened a lane on empty disks |
+| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | fixed | Questions between two regions' heads had no relay |
+| [3762](bug-3762-the-checker-blamed-a-split-for-an-idle-reader.md) | low | fixed | The checker blamed a split for a reader that was not being asked |
+| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | fixed | One token's connections held a gateway's thread for seconds |
+| [3801](bug-3801-a-batch-was-decompressed-before-its-grant-was-checked.md) | medium | fixed | A batch was decompressed before its grant was checked |
+| [3811](bug-3811-a-group-from-a-joined-bookmark-skipped-atomic-entries.md) | high | fixed | A group from a joined bookmark skipped atomic entries |
+| [3812](bug-3812-a-plan-with-many-places-was-ignored.md) | high | fixed | With over 1,024 places, a reset did nothing and a join never ended |
+| [3813](bug-3813-a-trim-ignored-a-kafka-group-that-was-granted-by-shards.md) | high | fixed | A trim ignored a Kafka group whose token named shards |
+| [3814](bug-3814-a-linked-context-file-was-not-shared.md) | critical | fixed | A linked context file was not shared |
+| [3815](bug-3815-a-refused-join-blocked-trims.md) | medium | fixed | A refused join blocked trims |
+| [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | **open** | HTTP gives a bookmark that is too long for a request |
+| [3817](bug-3817-a-join-did-not-wait-for-its-bookmarks-topic.md) | low | fixed | A join did not wait for its bookmark's topic |
+| [3818](bug-3818-http-refused-a-grant-by-shards.md) | low | fixed | HTTP refused a grant that named each shard of a topic |
 
 <!-- end -->
 

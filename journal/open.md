@@ -100,7 +100,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | A trim behind a snapshot cannot free a full disk if there is another region |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
-| [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
 | [3006](bug-3006-a-raise-broke-appends-to-many-keys.md) | medium | A raise broke atomic appends to many keys |
 | [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | A batch that librdkafka had renumbered was stored twice |
@@ -112,17 +111,11 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | An old disk served trimmed entries and a deleted topic |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | A stopped lane blocks other lanes' readers |
 | [3346](bug-3346-recent-entries-need-the-bucket.md) | medium | Some reads of recent entries need the bucket |
-| [3547](bug-3547-a-join-from-oldest-moves-another-regions-places.md) | critical | A join from `oldest` moves another region's places |
-| [3587](bug-3587-a-link-that-drops-large-packets-begins-no-detour.md) | medium | A link that drops only large packets begins no detour |
 | [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | Some one-way cuts took too long to get round |
-| [3600](bug-3600-a-wrong-clock-was-shown-as-lag.md) | medium | A wrong clock was shown as lag, or hid it |
-| [3601](bug-3601-a-cluster-file-could-swap-two-regions.md) | high | A client's cluster file could swap two other regions |
-| [3611](bug-3611-a-rival-with-uneven-places-hid-atomic-entries.md) | critical | A rival start with uneven places hid atomic entries |
-| [3612](bug-3612-a-group-created-during-an-upgrade-skipped.md) | critical | A group that both sides created during an upgrade skipped entries |
-| [3615](bug-3615-a-group-in-every-region-could-not-reach-a-new-one.md) | high | A group that ran in every region could not run in one that was added |
-| [3619](bug-3619-a-large-group-takes-over-late.md) | low | A large group takes over late if its leader dies too |
 | [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | The upgrade from 0.5.0 forgot Kafka groups' members |
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
+| [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
+| [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 
 <!-- end -->
 
