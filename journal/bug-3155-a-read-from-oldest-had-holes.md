@@ -29,6 +29,7 @@ A reader that has passed no remote entry and met no cutoff no longer skips to th
 Two simpler ways would have hidden entries that must be kept. A copy's first record may show another region's trim, and not this one's. And a lane without shards of a topic takes that topic's cutoff to be the region's.
 
 **What is left.** A region keeps what another has yet to admit, and recovery reads that from `oldest`, so a reader may not pass it. To leave no hole then, retention would have to stop for every origin. Topics with different retentions have no common horizon.
+`open_bug_nor_has_it_any_in_a_split` shows the first. That remedy has not been tried.
 
 **Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
 

@@ -8,7 +8,7 @@
 
 **How to avoid it.** Give the regions about the same free space, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
 
-**How it showed.** An independent test of full disks wrote a script for it, with a topic that is kept for ever. A review had noted that regions with no retention can fill up in a split, and then need larger disks.
+**How it showed.** An independent test of full disks suspected it, and the simulator showed it. A review had noted that regions with no retention can fill up in a split, and then need larger disks.
 
 **The cause.** A region's [share](23-room-for-the-others.md) was of the whole disk, though older entries may take most of that. Without retention there was no share, though a trim too frees only what every region has admitted.
 
@@ -18,6 +18,6 @@ The second limit applies only in a split, or once over a segment is held back. O
 
 **The cost.** A split refuses appends sooner on a disk that is mostly full. With no retention and three regions, it lasts for a quarter of the free space, and not all of it.
 
-**What is left.** Regions do not tell each other their free space, and a node does not know which of its newest entries a topic will keep. Neither has a test.
+**What is left.** Regions do not tell each other their free space, and a node does not know which of its newest entries a topic will keep. `open_bug_backlogs_fit_in_a_region_with_less_room_than_the_others` shows the first.
 
 **The test.** `backlogs_fit_beside_the_entries_that_stay`. Mutant 3741.

@@ -302,22 +302,35 @@ fn regions_with_history(retain_age: Option<Duration>) -> World {
     world
 }
 
+/// Each region appends in a split until it is refused, which must take at least so many entries.
+fn assert_a_full_split_heals(mut world: World, least: usize) {
+    (0..3).for_each(|region| world.isolate(Origin(region)));
+    world.run_for(3 * SECOND);
+    for region in (0..3).map(Origin) {
+        let taken = append_noise(&mut world, region, 100, 50_000, STEP);
+        assert!((least..100).contains(&taken), "the split took {taken} entries");
+    }
+    world.mend_all();
+    world.run_for(20 * SECOND);
+    let status = world.status();
+    assert!(status.healthy, "it has not healed: {status}");
+}
+
 /// BUG-3741.
 #[test]
 fn backlogs_fit_beside_the_entries_that_stay() {
     for retain_age in [Some(3600 * SECOND), None] {
-        let mut world = regions_with_history(retain_age);
-        (0..3).for_each(|region| world.isolate(Origin(region)));
-        world.run_for(3 * SECOND);
-        for region in (0..3).map(Origin) {
-            let taken = append_noise(&mut world, region, 100, 50_000, STEP);
-            assert!((8..100).contains(&taken), "the split took {taken} entries");
-        }
-        world.mend_all();
-        world.run_for(20 * SECOND);
-        let status = world.status();
-        assert!(status.healthy, "{status}");
+        assert_a_full_split_heals(regions_with_history(retain_age), 8);
     }
+}
+
+#[test]
+#[ignore = "open bug: BUG-3741"]
+#[should_panic(expected = "it has not healed")]
+fn open_bug_backlogs_fit_in_a_region_with_less_room_than_the_others() {
+    let mut world = regions_with_history(Some(3600 * SECOND));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(800_000)));
+    assert_a_full_split_heals(world, 1);
 }
 
 /// BUG-3742.

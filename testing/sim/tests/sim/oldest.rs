@@ -144,6 +144,18 @@ fn nor_has_it_any_while_a_replica_lags() {
     }
 }
 
+/// The region keeps its own last entries for the other, and drops the remote ones among them.
+#[test]
+#[ignore = "open bug: BUG-3155"]
+#[should_panic(expected = "a read has a hole")]
+fn open_bug_nor_has_it_any_in_a_split() {
+    assert_no_holes(&[0], |world, round, _| {
+        if round == 200 {
+            world.isolate(Origin(1));
+        }
+    });
+}
+
 /// Reads these shards again and again, while two regions write the first and its entries expire.
 fn assert_no_holes(shards: &[u32], before_round: impl Fn(&mut World, u32, SessionId)) {
     let mut shape = Shape::plain(2);
