@@ -4,9 +4,9 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with much less free space than the others, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
+**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with much less free space than the others, or one whose disks are nearly full of topics that `retain_bytes` cannot free. With no retention, it also happens if nodes restart or links return briefly in the split.
 
-**How to avoid it.** Give the regions about the same free space, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
+**How to avoid it.** Set a retention, however long. Give the regions about the same free space, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
 
 **How it showed.** An independent test of full disks suspected it, and the simulator showed it. A review had noted that regions with no retention can fill up in a split, and then need larger disks.
 
@@ -19,5 +19,7 @@ The second limit applies only in a split, or once over a segment is held back. O
 **The cost.** A split refuses appends sooner on a disk that is mostly full. With no retention and three regions, it lasts for a quarter of the free space, and not all of it.
 
 **What is left.** Regions do not tell each other their free space, and a node does not know which of its newest entries a topic will keep. `open_bug_backlogs_fit_in_a_region_with_less_room_than_the_others` shows the first.
+
+With no retention, the backlog is counted only since the node started, or last reached every region. An independent test of the fix filled both regions by restarting them (`a_restart_in_a_split_renews_the_share.py`). The stored baseline that retention uses should serve here too, but has not been tried.
 
 **The test.** `backlogs_fit_beside_the_entries_that_stay`. Mutant 3741.
