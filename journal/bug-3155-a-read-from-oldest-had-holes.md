@@ -34,4 +34,4 @@ Two simpler ways would have hidden entries that must be kept. A copy's first rec
 **Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
 
 **Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and the three `nor_has_it_any_…` after it. Mutant 3155. The horizon by size has no such test. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
-In its one run, before the horizon was mended, 1 of 61 readers lacked five remote entries. That reader began as two nodes were wiped, and the cause was not traced.
+In its one run since the nodes' last fix, with the SDK from before it, 1 of 53 readers lacked 17 entries, the first of them remote. That reader began 8 s into a split, which fits what is left.
