@@ -6,7 +6,7 @@ use std::sync::{Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use crate::{Outcome, Recipe, Tally, Verdict, run_seed};
+use crate::{Family, Outcome, Recipe, Tally, Verdict, run_seed};
 
 /// A shorter campaign may miss a recipe by chance.
 const MIN_SEEDS_FOR_EVERY_RECIPE: u64 = 1000;
@@ -18,6 +18,8 @@ const SEED_LIMIT: Duration = Duration::from_secs(900);
 #[derive(Debug, Default)]
 pub struct Campaign {
     pub seeds: u64,
+    /// Whether its family has an operator.
+    has_recipes: bool,
     pub tally: Tally,
     pub failures: BTreeMap<u64, String>,
     /// The seeds that met only the delays which `traced.txt` lists for them.
@@ -31,21 +33,23 @@ impl Campaign {
     }
 
     fn missing_recipes(&self) -> impl Iterator<Item = Recipe> {
-        self.tally.untested_recipes().filter(|_| self.seeds >= MIN_SEEDS_FOR_EVERY_RECIPE)
+        self.tally.untested_recipes().filter(|_| self.has_recipes && self.seeds >= MIN_SEEDS_FOR_EVERY_RECIPE)
     }
 }
 
 /// Runs the seeds on `jobs` threads. `watch` sees each outcome as it comes, and returns whether to go on.
 pub fn run_seeds(
+    family: Family,
     seeds: impl Iterator<Item = u64> + Send,
     jobs: usize,
     watch: impl Fn(&Outcome, &Campaign) -> bool + Sync,
 ) -> Campaign {
-    let (seeds, campaign) = (Mutex::new(Some(seeds)), Mutex::new(Campaign::default()));
+    let campaign = Campaign { has_recipes: family == Family::Faults, ..Campaign::default() };
+    let (seeds, campaign) = (Mutex::new(Some(seeds)), Mutex::new(campaign));
     let next = || seeds.lock().expect("nothing panicked").as_mut()?.next();
     let work = || {
         while let Some(seed) = next() {
-            let outcome = unless_it_spins(seed, SEED_LIMIT, |seed| run_seed(seed, false));
+            let outcome = unless_it_spins(seed, SEED_LIMIT, move |seed| run_seed(family, seed, false));
             let mut campaign = campaign.lock().expect("nothing panicked");
             campaign.seeds += 1;
             campaign.tally.add(&outcome.tally);
@@ -64,7 +68,7 @@ pub fn run_seeds(
 }
 
 /// Fails the seed at the limit. Its thread cannot be stopped, and runs until the process ends.
-fn unless_it_spins(seed: u64, limit: Duration, run: fn(u64) -> Outcome) -> Outcome {
+fn unless_it_spins(seed: u64, limit: Duration, run: impl FnOnce(u64) -> Outcome + Send + 'static) -> Outcome {
     let (sender, outcome) = mpsc::channel();
     thread::spawn(move || sender.send(run(seed)).ok());
     outcome.recv_timeout(limit).unwrap_or_else(|_| Outcome {

@@ -36,6 +36,8 @@
 //! | `policy` | A second world, in which retention changes at the worst moments |
 //! | `refill` | A second world, whose buckets lose objects for good beside retention and trims |
 //! | `restores` | A second world, whose state machines and group go through restores |
+//! | `lifetimes` | A family of seeds: restores, new regions and retirements, against a model |
+//! | `damage` | A family of seeds: a different byte goes bad on each replica |
 //! | `campaign` | Many seeds on many cores |
 //! | `traced` | The seeds that are known to be late, and why |
 
@@ -47,8 +49,10 @@ mod campaign;
 mod check;
 mod crowd;
 mod cuts;
+mod damage;
 mod faults;
 mod heals;
+mod lifetimes;
 mod limits;
 mod liveness;
 mod policy;
@@ -68,7 +72,7 @@ pub use campaign::{Campaign, run_seeds};
 pub use faults::Recipe;
 pub use limits::{CpuCost, Limits, Noise};
 pub use restores::Restores;
-pub use run::{Outcome, Tally, run_seed};
+pub use run::{Family, Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use traced::Verdict;
 pub use transcript::{MARKS, Transcript};

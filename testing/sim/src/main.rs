@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use clap::{ArgGroup, Parser};
-use sennit_sim::{Transcript, run_seed, run_seeds};
+use sennit_sim::{Family, Transcript, run_seed, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,9 @@ const PROGRESS_EVERY: u64 = 5000;
 #[derive(Parser)]
 #[command(group = ArgGroup::new("what").required(true).args(["seed", "seeds"]))]
 struct Arguments {
+    /// What the seeds do.
+    #[arg(long, value_enum, default_value_t = Family::Faults)]
+    family: Family,
     /// Run this one seed.
     #[arg(long)]
     seed: Option<u64>,
@@ -50,17 +53,17 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, trace, since, until, seeds, from, step, jobs, max_failures, max_seconds } =
+    let Arguments { family, seed, trace, since, until, seeds, from, step, jobs, max_failures, max_seconds } =
         Arguments::parse();
     let passed = if let Some(seed) = seed {
         Transcript::limit_trace(Duration::from_secs_f64(since)..Duration::from_secs_f64(until));
-        let outcome = run_seed(seed, trace);
+        let outcome = run_seed(family, seed, trace);
         println!("{outcome}");
         !outcome.verdict.is_failure()
     } else {
         let (began, jobs) = (Instant::now(), jobs.or(available_parallelism().ok()).map_or(1, NonZero::get));
         let seeds = (from..u64::MAX).step_by(step.get()).take(seeds.unwrap_or(0));
-        let campaign = run_seeds(seeds, jobs, |outcome, campaign| {
+        let campaign = run_seeds(family, seeds, jobs, |outcome, campaign| {
             if outcome.verdict.is_failure() {
                 eprintln!("seed {} failed", outcome.seed);
             }

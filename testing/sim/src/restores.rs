@@ -15,7 +15,6 @@ use sennit::{
     Entry, GroupError, GroupOptions, Retain, Session, Start, StateError, StateMachine, StateOptions, Topic,
     Until,
 };
-use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_wire::{Lane, Origin, Stamp};
 
 use crate::rng::{RngExt, ms};
@@ -112,9 +111,7 @@ impl Restores {
 
     /// The lane uploads nothing more, in any region.
     pub fn hold_uploads(&mut self, lane: Lane) {
-        self.world.drop_messages(move |it| {
-            matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Upload(it))) if it.stream.lane == lane)
-        });
+        self.world.hold_uploads(lane);
     }
 
     /// Kills the state machines and the group, and then saves one snapshot of every order.
@@ -264,13 +261,22 @@ async fn keep_state(session: Session, every: u32) {
     }
 }
 
-/// Each invoice lists the stamps of some orders.
 async fn bill(session: &Session, until: Until) -> Result<(), GroupError> {
-    let (options, invoices) = (GroupOptions { until, ..GroupOptions::default() }, invoices(session).await);
-    let mut member = session.join_group("billing", &orders(session).await, options).await?;
+    write_invoices(session, &invoices(session).await, &orders(session).await, until).await
+}
+
+/// Each invoice lists the stamps of some orders.
+pub(crate) async fn write_invoices(
+    session: &Session,
+    invoices: &Topic,
+    orders: &Topic,
+    until: Until,
+) -> Result<(), GroupError> {
+    let mut member =
+        session.join_group("billing", orders, GroupOptions { until, ..GroupOptions::default() }).await?;
     while let Some(batch) = member.next_batch(8).await.transpose()? {
         let stamps = Vec::from_iter(batch.iter().map(|it| it.stamp.to_string()));
-        member.commit_with([&invoices], stamps.join(" ")).await?;
+        member.commit_with([invoices], stamps.join(" ")).await?;
     }
     member.leave().await;
     Ok(())

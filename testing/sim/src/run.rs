@@ -24,7 +24,7 @@ use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
 use crate::workload::Workload;
-use crate::{Limits, MARKS, Shape, Transcript, Verdict, World, liveness};
+use crate::{Limits, MARKS, Shape, Transcript, Verdict, World, damage, lifetimes, liveness};
 
 /// How often the flow between regions is judged, and how many times more after the last heal.
 const LOOK_EVERY: Duration = ms(20);
@@ -58,10 +58,25 @@ pub struct Tally {
     evidence: BTreeMap<(Promise, &'static str), u64>,
 }
 
-pub fn run_seed(seed: u64, trace: bool) -> Outcome {
+/// Each family has seeds of its own, so a change to one leaves the others' schedules alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Family {
+    /// Every kind of fault, under load.
+    Faults,
+    /// Restores, and regions that join and are retired, against a model.
+    Lifetimes,
+    /// A different byte goes bad on each replica.
+    Damage,
+}
+
+pub fn run_seed(family: Family, seed: u64, trace: bool) -> Outcome {
     let (mut choices, mut tally, mut delays) = (String::new(), Tally::default(), Vec::new());
     Transcript::begin(trace);
-    let panic = catch(|| simulate(seed, &mut choices, &mut tally, &mut delays));
+    let panic = catch(|| match family {
+        Family::Faults => simulate(seed, &mut choices, &mut tally, &mut delays),
+        Family::Lifetimes => lifetimes::run(seed, &mut choices, &mut tally),
+        Family::Damage => damage::run(seed, &mut choices, &mut tally),
+    });
     let verdict = Verdict::of(seed, panic, &delays);
     let Transcript { marks, trace } = Transcript::take();
     Outcome { seed, choices, verdict, tally: Tally { marks, ..tally }, trace }
@@ -151,8 +166,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     workload.topics.inspect(|topics| topics.conclude(&mut world));
     workload.trims.inspect(|trims| trims.conclude(&mut world));
 
-    (tally.simulated, tally.steps, tally.faults) =
-        (Duration::from_nanos(world.now().0), world.steps, std::mem::take(&mut faults.counts));
+    tally.add_time(&world);
+    tally.add_faults(&faults);
     let status_check = world.status_check.take().unwrap_or_default();
     (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
     let releases = world.checks.holdings.releases_judged;
@@ -267,6 +282,19 @@ fn catch(work: impl FnOnce()) -> Option<String> {
 }
 
 impl Tally {
+    pub(crate) fn add_evidence(&mut self, what: &'static str, count: usize) {
+        *self.evidence.entry((Promise::Durable, what)).or_default() += count as u64;
+    }
+
+    pub(crate) fn add_faults(&mut self, faults: &Faults) {
+        self.add(&Self { faults: faults.counts.clone(), ..Self::default() });
+    }
+
+    pub(crate) fn add_time(&mut self, world: &World) {
+        self.simulated += Duration::from_nanos(world.now().0);
+        self.steps += world.steps;
+    }
+
     pub fn add(&mut self, other: &Self) {
         fn add_counts<K: Ord + Copy>(sum: &mut BTreeMap<K, u64>, more: &BTreeMap<K, u64>) {
             more.iter().for_each(|(key, count)| *sum.entry(*key).or_default() += count);

@@ -245,6 +245,15 @@ impl World {
         self.filter(move |it| if select(it) { Fate::Lose } else { Fate::Deliver });
     }
 
+    /// The lane uploads nothing more, in any region.
+    #[track_caller]
+    pub fn hold_uploads(&mut self, lane: Lane) {
+        use messages::{ArchiveMessage::Upload, Message::Archive};
+        self.drop_messages(
+            move |it| matches!(it.peer(), Some(Archive(Upload(it))) if it.stream.lane == lane),
+        );
+    }
+
     /// A [filter](Self::filter) that delays the selected messages.
     #[track_caller]
     pub fn delay_messages(&mut self, delay: Duration, select: impl Fn(&Envelope) -> bool + 'static) {
