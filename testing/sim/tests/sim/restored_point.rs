@@ -272,3 +272,58 @@ fn a_bucket_that_has_everything_has_a_retirement() {
     let restored = it.world.restore_cluster(&it.world.bucket().clone(), EAST).unwrap();
     assert!(restored.restore.backup().is_retired(WEST));
 }
+
+/// BUG-3790. The copy is behind a backlog, and the deletion is not.
+#[test]
+fn a_deletion_waits_for_the_entries_before_it_whether_its_region_is_lost_or_restored() {
+    for is_restored in [false, true] {
+        let mut it = start(2);
+        create(&mut it, "original", Retain::Forever);
+        await_uploads(&mut it);
+        let before = topics(&mut it, WEST);
+        it.world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(0)));
+        create(&mut it, "copy", Retain::Forever);
+        it.run_in(EAST, async |session| session.client().delete_topic("original").await.unwrap());
+        it.world.run_for(6 * SECOND);
+        if is_restored {
+            it.restore(WEST);
+        } else {
+            it.world.destroy_region(EAST);
+            it.world.order(WEST, AdminCommand::Retire(EAST));
+            it.await_health();
+        }
+        let after = topics(&mut it, WEST);
+        assert!(after["copy"].2.is_empty());
+        assert_eq!(after.get("original"), before.get("original"));
+    }
+}
+
+/// BUG-3786. The trimmed entries come first in the east, and last in the west. A hold in the west ends beyond the cut.
+#[test]
+fn a_restore_moves_no_offset_of_an_entry_that_comes_before_trimmed_ones() {
+    for source in [EAST, WEST] {
+        let mut it = start(2);
+        it.world.isolate(WEST);
+        let kept = it.run_in(WEST, async |session| session.append(1, "kept").await.unwrap());
+        let place = it.run_in(EAST, async |session| {
+            session.append(1, "trimmed").await.unwrap();
+            let mut reader = session.read([1], Start::Beginning, Until::End).await.unwrap();
+            while reader.next().await.is_some() {}
+            reader.bookmark()
+        });
+        it.world.mend_all();
+        it.world.run_for(2 * SECOND);
+        it.run_in(source, async move |session| session.trim([1], &place).await.unwrap());
+        fix_the_cut(&mut it, Lane(0));
+        it.run_in(source, async |session| {
+            let end = session.read([1], Start::End, Until::End).await.unwrap().bookmark();
+            session.trim([1], &end).await.unwrap();
+        });
+        it.world.run_for(4 * SECOND);
+        it.restore(source);
+        it.run_in(WEST, async move |session| {
+            assert_eq!(session.offset_of([1], kept).await, Ok(Some(0)));
+            assert_eq!(session.offsets([1]).await.map(|it| (it.kept, it.end)), Ok((1, 2)));
+        });
+    }
+}

@@ -28,8 +28,8 @@ use sennit_storage::{
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    Position, Record, RegionSettings, RegionUuid, STORE_FORMAT, Selection, Shard, Stamp, Stream, StreamState,
-    Tombstone, Trailing, Wire,
+    Position, Record, RegionSettings, RegionUuid, STORE_FORMAT, Selection, Shard, ShardStamps, Stamp, Stream,
+    StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -76,6 +76,8 @@ pub struct RestoredStream {
     generation_history: GenerationHistory,
     points: Vec<RestorePoint>,
     newest: BTreeMap<Shard, Stamp>,
+    /// Each shard's newest entry of which the backup has only a tombstone.
+    erased: ShardStamps,
     /// The time of its newest entry that is not trimmed, or zero.
     pub newest_entry_ms: u64,
     /// The shards whose entries a trim or a retention from beyond the cut has taken for good, each with its cutoff.
@@ -388,6 +390,7 @@ impl Restore {
             archive,
             generation_history,
             newest,
+            erased: ShardStamps::default(),
             newest_entry_ms: 0,
             totals: RestoredTotals::default(),
             first,
@@ -558,6 +561,13 @@ impl Restore {
                 .map(|(stream, it)| (stream.origin, it.overtaken.clone().into_iter().collect()))
                 .collect(),
         );
+        // The source's holds fit only its own order, and its newest state. So all that the backup has is held, and counted.
+        for (&origin, cutoffs) in retention.cutoffs.iter().filter(|_| self.backup.regions().len() > 1) {
+            let erased = &streams[&Stream { origin, ..local }].erased;
+            let holds =
+                cutoffs.shards.iter().map(|(shard, _)| (shard, erased.get(shard).unwrap_or_default()));
+            retention.holds.insert(origin, holds.collect());
+        }
         let mut state = LaneState {
             generation_history: restored.generation_history.clone(),
             region_uuid: self.region_uuids.0[local.origin],
@@ -654,6 +664,7 @@ struct Copier<'a> {
     archive: Archive,
     generation_history: GenerationHistory,
     newest: BTreeMap<Shard, Stamp>,
+    erased: ShardStamps,
     newest_entry_ms: u64,
     totals: RestoredTotals,
     /// The next object's first record, and all that it has so far.
@@ -704,6 +715,9 @@ impl Copier<'_> {
             let times = chunk.entries().flatten().map(|entry| entry.time_ms);
             self.newest_entry_ms = times.fold(self.newest_entry_ms, u64::max);
         }
+        for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
+            self.erased.raise(shard, newest);
+        }
         self.totals.follow(record);
         self.last = *record.stream_state();
     }
@@ -743,7 +757,7 @@ impl Copier<'_> {
         self.flush()?;
         let last = self.restore.last_record(stream, &self.last);
         self.follow(&last);
-        let Self { archive, generation_history, newest, newest_entry_ms, totals, restore, .. } = self;
+        let Self { archive, generation_history, newest, erased, newest_entry_ms, totals, restore, .. } = self;
         let (manifest, origin) = (restore.backup.manifest(stream.lane), stream.origin);
         let old = (manifest.totals.through(origin), manifest.totals.list(origin, Shard(0)));
         let trim = manifest.retention.trims.get(&origin);
@@ -757,6 +771,7 @@ impl Copier<'_> {
             generation_history,
             points,
             newest,
+            erased,
             newest_entry_ms,
             overtaken,
         })

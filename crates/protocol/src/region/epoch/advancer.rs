@@ -153,6 +153,7 @@ impl EpochAdvancer {
                 self.remote_topics.logged_at = Some(builder.prove_leadership());
             }
         }
+        self.obey_deletions(ctx, builder);
         if !self.has_logged_counts {
             self.has_logged_counts = true;
             catalogue::log_former_counts(ctx, builder);
@@ -226,6 +227,7 @@ impl EpochAdvancer {
                 assert!(newest <= admissible[origin], "E4: {newest:?} of {origin} may be of another history");
             }
             builder.enter(ctx, epoch, &[Admission { epoch, deps }], sources(ctx, &deps));
+            self.obey_deletions(ctx, builder);
             let oldest_kept = builder.state.admissions.count().saturating_sub(KEPT_ADMISSIONS);
             assert!(self.lanes.iter().all(|it| it.admissions >= oldest_kept), "E5: a lane was left behind");
         } else if has_entries || self.is_epoch_wanted {
@@ -236,6 +238,19 @@ impl EpochAdvancer {
         self.is_epoch_wanted = false;
         self.timing.record_opened(ctx.now, ctx.setup.tuning.epoch, &ctx.flow.interval);
         true
+    }
+
+    /// K7: a topic may have been copied before it was deleted, so another region's deletion waits for the entries before it.
+    /// It goes in the record that admits those, since a later head reads only what is not admitted.
+    fn obey_deletions(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        for remote in &mut self.remotes {
+            let (origin, admitted) = (remote.origin(), builder.deps()[remote.origin()]);
+            let due = remote.deletions.partition_point(|(epoch, _)| *epoch <= admitted);
+            remote
+                .deletions
+                .drain(..due)
+                .for_each(|(_, deleted)| catalogue::merge(ctx, builder, origin, deleted));
+        }
     }
 
     /// A consistent cut of about [`ADMISSION_BYTES`]. It is larger if that would not hold one whole epoch with its causes (E3).

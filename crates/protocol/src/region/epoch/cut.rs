@@ -26,6 +26,8 @@ pub(crate) struct RemoteAdmissions {
     sources: VecDeque<(Epoch, Sources)>,
     /// The topics that it has logged, until the catalogue takes them.
     pub definitions: Vec<TopicDefinition>,
+    /// The same for its deletions, each with its epoch, oldest first.
+    pub deletions: VecDeque<(Epoch, TopicDefinition)>,
     /// The same, for writers' names.
     pub names: Vec<NameEntry>,
     /// What it had admitted by the last record that was read.
@@ -50,6 +52,7 @@ impl RemoteAdmissions {
             admissions,
             sources,
             definitions,
+            deletions: VecDeque::new(),
             names: Vec::new(),
             read_deps,
             knew_us_in: None,
@@ -108,6 +111,7 @@ impl RemoteAdmissions {
         }
         if self.origin == ctx.setup.origin {
             self.names.clear();
+            self.deletions.clear();
         }
     }
 
@@ -136,11 +140,16 @@ impl RemoteAdmissions {
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
         for entry in entries_in(&page, Shard::CATALOGUE) {
-            match NameEntry::parse(entry.data) {
-                Some(name) => self.names.push(name),
-                None => self.definitions.push(
-                    Wire::from_bytes(entry.data.to_vec().into()).expect("the catalogue holds definitions"),
-                ),
+            if let Some(name) = NameEntry::parse(entry.data) {
+                self.names.push(name);
+                continue;
+            }
+            let definition = TopicDefinition::from_bytes(entry.data.to_vec().into());
+            match definition.expect("the catalogue holds definitions") {
+                deleted if deleted.options.is_deleted => {
+                    self.deletions.push_back((entry.stamp.epoch(), deleted))
+                }
+                definition => self.definitions.push(definition),
             }
         }
         // The clock's own epoch may yet gain definitions.
