@@ -1,6 +1,6 @@
-# Seeds that restore, add and retire regions, and seeds that damage each replica
+# 548: Seeds that restore, add and retire regions, and seeds that damage each replica
 
-2027-01-09. Status: adopted. Code: [`lifetimes`](../testing/sim/src/lifetimes/mod.rs) and [`damage`](../testing/sim/src/damage.rs).
+2027-01-09. Status: in use. Code: [`lifetimes`](../testing/sim/src/lifetimes/mod.rs) and [`damage`](../testing/sim/src/damage.rs).
 
 ## The problem
 

@@ -329,7 +329,7 @@ Older entries use earlier words:
 | 525 | [The last figures of version 0.5](525-the-last-figures-of-0.5.md) | A measurement |
 | 530 | [The first fixes after 0.5.0](530-the-first-fixes-after-0.5.0.md) | A measurement |
 | 531 | [The second fixes after 0.5.0](531-the-second-fixes-after-0.5.0.md) | A measurement |
-| 548 | [Seeds that restore, add and retire regions, and seeds that damage each replica](548-seeds-of-lifetimes-and-damage.md) | Adopted |
+| 548 | [Seeds that restore, add and retire regions, and seeds that damage each replica](548-seeds-of-lifetimes-and-damage.md) | In use |
 | 532 | [The promises on c9b71d10](532-the-promises-on-c9b71d10.md) | A measurement |
 | 534 | [The promises on c2456e7c](534-the-promises-on-c2456e7c.md) | A measurement |
 | 550 | [Every request at its largest](550-every-request-at-its-largest.md) | A measurement |

@@ -242,7 +242,9 @@ pub enum Refusal {
     #[error("this writer has been opened again elsewhere, and may no longer append")]
     #[wire(tag = 6)]
     Fenced,
-    #[error("an earlier append of this writer failed; open the writer again to learn where it stands")]
+    #[error(
+        "an earlier append of this writer failed, or its lane was overruled; open the writer again to learn where it stands"
+    )]
     #[wire(tag = 7)]
     Interrupted,
     #[error("the lane has too many named writers; reuse an existing name")]

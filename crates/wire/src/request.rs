@@ -316,6 +316,9 @@ pub enum Response {
     },
     /// The node has been listening, and has missed a ping. Unless the client was paused, its link is cut in one direction.
     Unheard,
+    /// Each lane with shards that has been overruled, and the newest generation that was allowed to open so. If there are
+    /// any, it comes before each [`Self::Routes`].
+    Overrules(Vec<(Lane, Generation)>),
 }
 
 impl Response {

@@ -29,6 +29,8 @@ pub struct Follow {
     has_answer: bool,
     /// The anchors that have yet to be verified.
     claims: Vec<Claim>,
+    /// The records that the context names besides its anchors, until the routes say which lanes were overruled.
+    records: Vec<(Origin, Anchor)>,
 }
 
 /// That the region has the history which a stamp is from.
@@ -51,7 +53,9 @@ impl Follow {
         let claim =
             |(origin, stamp)| Claim { stamp, place: stamp, anchor: context.anchors.0[origin], call: None };
         let claims = context.seen.iter().map(claim).filter(|it| it.anchor.position.index > 0).collect();
+        let records = context.signed.iter().map(|(origin, commit)| (origin, commit.record)).collect();
         Self {
+            records,
             session: session.clone(),
             context,
             asked: BTreeMap::new(),
@@ -116,10 +120,19 @@ impl Follow {
 
     /// Returns whether every anchor is verified. A remote one can be only once its stamp is admitted.
     fn verify(&mut self, ctx: &mut OpContext) -> Result<bool, ContextError> {
+        let View { routes, history, origin: here, .. } = &*ctx.view;
+        if !routes.lanes.is_empty() {
+            let doubtful = self
+                .records
+                .drain(..)
+                .filter(|(origin, it)| origin == here && history.is_overruled_since(*it));
+            let (stamp, place) = (lowest_stamp(*here), self.context.seen[*here]);
+            self.claims.extend(doubtful.map(|(_, anchor)| Claim { stamp, place, anchor, call: None }));
+        }
         for mut claim in std::mem::take(&mut self.claims) {
             let (Claim { stamp, anchor, .. }, view) = (&claim, &ctx.view);
             let (origin, is_bound) = (stamp.origin(), *stamp == lowest_stamp(stamp.origin()));
-            if origin == view.origin && view.routes.has_issued(*anchor) {
+            if origin == view.origin && view.is_sure_of(*anchor) {
                 continue;
             } else if view.has_pong && (origin == view.origin || is_bound || admits(&view.deps, *stamp)) {
                 let (stamp, place, anchor) = (*stamp, claim.place, *anchor);

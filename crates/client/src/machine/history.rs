@@ -3,14 +3,14 @@
 //! A region that is restored from a backup forms a new controller. So whenever the routes come from
 //! another controller epoch, the client sends no append and opens no reader until a replica has confirmed
 //! the newest record that it had seen, in each lane: disks of different moments lose more of one lane than of another.
-//! That takes one round trip.
+//! That takes one round trip. It does the same when a node tells of an overrule, which forks one lane.
 //!
 //! A guard's bookmark from another controller epoch is confirmed in the same way, and holds up only conditional
 //! appends. A stamp of a lost history may lie above entries of the new one, which the guard would then pass over.
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Anchor, Epoch, Lane, Origin, Outage, PerOrigin, Position, Stamp};
+use sennit_wire::{Anchor, Epoch, Generation, Lane, Origin, Outage, PerOrigin, Position, Stamp};
 
 use super::ids::{CallId, Mailbox};
 
@@ -44,6 +44,8 @@ pub struct HistoryCheck {
     pub(super) guards: BTreeMap<(Stamp, Anchor), CheckState>,
     /// Those that have yet to be.
     pub(super) unasked: Vec<(Stamp, Anchor)>,
+    /// The generation with which each lane was last overruled.
+    pub(super) overrules: BTreeMap<Lane, Generation>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,11 @@ impl HistoryCheck {
         if closed >= self.remote[origin].0 && anchor.position.index > 0 {
             self.remote[origin] = (closed, anchor);
         }
+    }
+
+    /// Whether a local record's lane has been overruled since it was written, and so may have lost it.
+    pub fn is_overruled_since(&self, Anchor { lane, position }: Anchor) -> bool {
+        self.overrules.get(&lane).is_some_and(|generation| position.generation < *generation)
     }
 
     pub fn is_verified(&self) -> bool {

@@ -216,6 +216,7 @@ impl ClientCore {
                 self.calls.back_off(now, lane, view);
             }
             Response::Retry { .. } | Response::PagePart { .. } | Response::Unheard => {}
+            Response::Overrules(overrules) => self.handle_overrules(now, overrules),
             Response::RunOffset { lane, id, offset } => self.appends.handle_run_offset(lane, id, offset),
             Response::TopicNews { deleted_shards, fence } => {
                 view.topics.hear_of_deletions(deleted_shards);

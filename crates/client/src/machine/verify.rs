@@ -1,6 +1,6 @@
 //! Asking the region about the anchors of a [history check](super::history).
 
-use sennit_wire::{Anchor, Origin, Position, Refusal, Selection, Stamp, Time};
+use sennit_wire::{Anchor, Generation, Lane, Origin, Position, Refusal, Selection, Stamp, Time};
 
 use super::history::{CheckState, HistoryCheck, VerifyCall, lowest_stamp};
 use super::view::View;
@@ -58,7 +58,20 @@ impl ClientCore {
         if answer == Ok(true) { CheckState::RolledBack } else { CheckState::Verified }
     }
 
-    /// The routes have come from another controller epoch.
+    /// Whether the lane has ever been overruled.
+    pub fn was_overruled(&self, lane: Lane) -> bool {
+        self.view.history.overrules.contains_key(&lane)
+    }
+
+    pub(super) fn handle_overrules(&mut self, now: Time, mut overrules: Vec<(Lane, Generation)>) {
+        overrules.retain(|(lane, generation)| self.view.history.overrules.get(lane) < Some(generation));
+        if !overrules.is_empty() {
+            self.view.history.overrules.extend(overrules);
+            self.verify_history(now);
+        }
+    }
+
+    /// The routes have come from another controller epoch, or a lane has been overruled.
     pub(super) fn verify_history(&mut self, now: Time) {
         for state in std::mem::take(&mut self.view.history.guards).into_values() {
             if let CheckState::Verifying(mailbox, _) = state {
@@ -104,12 +117,13 @@ impl ClientCore {
 }
 
 impl View {
-    /// A node has answered with this local record. One of a later controller epoch than the routes' must not take the
-    /// place of an anchor that has yet to be verified.
+    /// A node has answered with this local record. One of a later generation than the routes' may follow a fork, so it
+    /// must not take the place of an anchor that has yet to be verified.
     #[inline]
     pub(super) fn see_record(&mut self, stamp: Stamp, Anchor { lane, position }: Anchor) {
         self.history.see(stamp, Anchor { lane, position });
-        let is_checked = position.generation.controller_epoch() <= self.routes.controller_epoch();
+        let is_checked =
+            self.routes.lanes.get(usize::from(lane.0)).is_some_and(|it| position.generation <= it.generation);
         if is_checked && position.index > 0 && self.history.is_verified() {
             let furthest = self.history.lanes.entry(lane).or_default();
             if position > furthest.1 {
@@ -123,10 +137,15 @@ impl View {
         if origin == self.origin { self.history.newest.1 } else { self.history.remote[origin].1 }
     }
 
+    /// Whether a local record is of the region's present history, without asking.
+    pub(super) fn is_sure_of(&self, anchor: Anchor) -> bool {
+        self.routes.has_issued(anchor) && !self.history.is_overruled_since(anchor)
+    }
+
     /// Whether the region has the history that a local anchor is in. None has that asked, unless it has been.
     pub(super) fn has_history_of(&mut self, place: Stamp, anchor: Anchor) -> Option<bool> {
         match self.history.guards.get(&(place, anchor)) {
-            _ if self.routes.has_issued(anchor) => Some(true),
+            _ if self.is_sure_of(anchor) => Some(true),
             _ if anchor.lane > self.layout.epoch_lane() => Some(false),
             Some(CheckState::Verified) => Some(true),
             Some(CheckState::RolledBack) => Some(false),

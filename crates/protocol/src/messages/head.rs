@@ -6,7 +6,14 @@ use sennit_wire::{
 
 use super::atomic::AtomicMessages;
 use super::retention::{HeadTime, Horizons, Usage};
-use crate::state::{Admission, ControllerEpoch, RegionUuids, Tally};
+use crate::state::{Admission, ControllerEpoch, RaisedTopic, RegionUuids, Tally};
+
+/// What a lane keeps of some topics.
+#[derive(Clone, Debug, Default, Wire)]
+pub struct LaneTopics {
+    pub(crate) counts: Vec<(TopicId, u32)>,
+    pub(crate) raised: Vec<(TopicId, RaisedTopic)>,
+}
 
 /// From one head to another.
 #[derive(Clone, Debug, Wire)]
@@ -36,7 +43,12 @@ pub enum HeadMessage {
     /// To the epoch lane: a client has named a shard of this topic that the sender does not know.
     TopicQuery(Lane, TopicId),
     /// From the epoch lane: topics that it has committed, with their counts of shards.
-    ShardCounts(Vec<(TopicId, u32)>),
+    ShardCounts(LaneTopics),
+    /// From an epoch lane that has lost records, and has logged so many admissions: what does this lane know of topics?
+    KnownTopicsQuery {
+        admissions: u64,
+    },
+    KnownTopics(Lane, LaneTopics),
     /// From the epoch lane: how many shards of deleted topics has this lane committed?
     DeletedQuery,
     Deleted(Lane, u64),

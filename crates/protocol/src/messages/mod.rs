@@ -30,7 +30,7 @@ pub(crate) use self::controller::{
 };
 pub use self::detour::{Detour, DetourMessage};
 pub use self::head::HeadMessage;
-pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};
+pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, LaneTopics, TotalsPage};
 pub use self::history::HistoryMessage;
 pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES};

@@ -13,7 +13,7 @@ use sennit_wire::{Epoch, Lane, Response};
 
 use crate::context::NodeContext;
 use crate::lane::replica::Replica;
-use crate::messages::{ConnectionId, HeadMessage};
+use crate::messages::{ConnectionId, HeadMessage, LaneTopics};
 use crate::state::Catalogue;
 
 /// At the epoch lane's head: how many deleted shards each lane has said that it has committed.
@@ -39,7 +39,10 @@ impl DeletionFence {
         self.0.insert(lane, shards);
         if self.lanes_behind(ctx, committed).contains(&lane) {
             let all = committed.deleted().map(|(topic, count)| (topic, count.0));
-            ctx.send_to_head(lane, HeadMessage::ShardCounts(all.collect()));
+            ctx.send_to_head(
+                lane,
+                HeadMessage::ShardCounts(LaneTopics { counts: all.collect(), raised: Vec::new() }),
+            );
         }
     }
 }

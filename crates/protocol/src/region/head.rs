@@ -12,16 +12,16 @@ use sennit_wire::{
 
 use crate::context::NodeContext;
 use crate::lane::head::{Head, send_to_region};
-use crate::lane::log::{Log, RegionAction, suspend_retention};
+use crate::lane::log::{Log, RegionAction, doubt_catalogue};
 use crate::lane::replica::{Replica, WhileHead};
-use crate::messages::{ConnectionId, HeadMessage};
+use crate::messages::{ConnectionId, HeadMessage, LaneTopics};
 use crate::region::deletions::{DeletionFence, TopicNotice};
 use crate::region::epoch::{
-    EpochAdvancer, OldLeases, change_topic, claim_name, create_topic, delete_topic, loosen_keys,
-    resize_topic, send_catalogued, send_retentions,
+    EpochAdvancer, OldLeases, ask_lanes, change_topic, claim_name, create_topic, delete_topic, loosen_keys,
+    regain_topics, resize_topic, send_catalogued, send_retentions,
 };
 use crate::region::settings::{mark_bucket, set_settings};
-use crate::state::ShardCount;
+use crate::state::{RaisedTopic, ShardCount};
 use crate::timeouts::TRIM_INTERVAL;
 
 /// Every node has one, which works while that node heads the epoch lane. `lane` is always its replica of that lane.
@@ -83,7 +83,7 @@ impl Region {
             return ctx.respond(from, retry);
         };
         let is_about_settings = matches!(request, Request::SetSettings { .. } | Request::MarkBucket { .. });
-        if head.draft().state.catalogue.is_joining(ctx) && !is_about_settings {
+        if head.draft().state.catalogue.is_incomplete(ctx) && !is_about_settings {
             return ctx.respond(from, retry);
         }
         match carry_out(ctx, head, from, principal, request) {
@@ -109,8 +109,9 @@ impl Region {
             HeadMessage::Deleted(lane, shards) => {
                 region.deletions.handle_answer(ctx, &log.state.catalogue, lane, shards)
             }
+            HeadMessage::KnownTopics(lane, ref topics) => regain_topics(ctx, head.builder(), lane, topics),
             HeadMessage::TopicQuery(lane, topic) => send_shard_counts(ctx, log, lane, topic..=topic),
-            HeadMessage::ShardQuery { .. } if log.state.catalogue.is_joining(ctx) => {}
+            HeadMessage::ShardQuery { .. } if log.state.catalogue.is_incomplete(ctx) => {}
             HeadMessage::ShardQuery { region, lane, shard, asked } => {
                 let listing = shard.topic().and_then(|topic| head.draft().state.catalogue.topics.get(&topic));
                 // A deposed head may lack the newest topics, so a denial waits for a commit.
@@ -185,6 +186,7 @@ impl Region {
             region.old_leases.tick(ctx);
             if ctx.is_period_start(TRIM_INTERVAL) {
                 region.deletions.query(ctx, &log.state.catalogue);
+                ask_lanes(ctx, head.draft());
                 region.epochs.finish_raises_of_retired(ctx, head.builder());
                 region.epochs.loose_periods.tick(ctx, head.builder());
             }
@@ -212,7 +214,7 @@ impl RegionHead {
     fn detect_lost_epochs(&mut self, ctx: &NodeContext, head: &mut Head, theirs: Epoch) {
         if self.may_have_lost_policy && theirs > head.draft().clock.epoch() {
             self.may_have_lost_policy = false;
-            suspend_retention(ctx, head.builder());
+            doubt_catalogue(ctx, head.builder());
         }
     }
 
@@ -235,9 +237,9 @@ impl RegionHead {
         match action {
             RegionAction::Respond(to, response) if self.old_leases.is_answering(to, &response) => {}
             RegionAction::Respond(to, response) => ctx.respond(to, response),
-            RegionAction::SendShardCount(topic, shards) => {
+            RegionAction::SendShardCount(topic) => {
                 for lane in (0..ctx.setup.layout.lanes).map(Lane) {
-                    ctx.send_to_head(lane, HeadMessage::ShardCounts(vec![(topic, shards)]));
+                    send_shard_counts(ctx, log, lane, topic..=topic);
                 }
             }
             // Retention does that.
@@ -314,8 +316,17 @@ fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl Ra
         .topics
         .range(topics)
         .filter(|(_, it)| log.state.catalogue.may_announce(ctx, &it.definition));
-    let counts: Vec<_> = topics.map(|(topic, it)| (*topic, ShardCount::of(&it.definition).0)).collect();
-    if !counts.is_empty() {
-        ctx.send_to_head(to, HeadMessage::ShardCounts(counts));
+    let mut news = LaneTopics::default();
+    for (&id, topic) in topics {
+        news.counts.push((id, ShardCount::of(&topic.definition).0));
+        if topic.definition.options.raised_to > 0 && !topic.is_deleted() {
+            news.raised.push((
+                id,
+                RaisedTopic { first_shards: topic.first_shards, definition: topic.definition.clone() },
+            ));
+        }
+    }
+    if !news.counts.is_empty() {
+        ctx.send_to_head(to, HeadMessage::ShardCounts(news));
     }
 }

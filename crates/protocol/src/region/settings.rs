@@ -16,7 +16,7 @@
 use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsRefusal, Stream};
 
 use crate::context::{NodeContext, RangeMap};
-use crate::lane::log::{Log, RecordBuilder, RegionAction, suspend_retention};
+use crate::lane::log::{Log, RecordBuilder, RegionAction, doubt_catalogue};
 use crate::messages::{Message, SettingsMessage};
 use crate::state::{Change, RetentionChange};
 use crate::timeouts::{EVICTION_PAUSE, HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
@@ -83,7 +83,7 @@ pub(crate) fn recover_settings(ctx: &NodeContext, builder: &mut RecordBuilder) {
     if settings.revision > builder.state.settings.revision {
         tracing::warn!(?settings, "the epoch lane had lost a change of the region's settings");
         builder.change(ctx, Change::Settings(Box::new(settings.clone())));
-        suspend_retention(ctx, builder);
+        doubt_catalogue(ctx, builder);
     }
 }
 

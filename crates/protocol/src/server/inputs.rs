@@ -340,7 +340,7 @@ impl Server {
                 let is_stopped = self.controller.divergence.is_stopped() || ctx.is_rolled_back();
                 let can_answer = |it: &&Replica| {
                     (it.serves_reads() || is_stopped && it.is_verified(ctx))
-                        && !it.log().state.catalogue.is_joining(ctx)
+                        && !it.log().state.catalogue.is_incomplete(ctx)
                 };
                 let response = match self.replicas.last().filter(can_answer) {
                     Some(it) => it.log().state.catalogue.answer(
@@ -384,6 +384,12 @@ impl Server {
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
+        let lanes = self.ctx.map.placements().take(self.ctx.setup.layout.lanes.into());
+        let overrules =
+            Vec::from_iter(lanes.map(|(lane, it)| (lane, it.last_overruled)).filter(|(_, it)| it.0 > 0));
+        if !overrules.is_empty() {
+            self.ctx.respond(to, Response::Overrules(overrules));
+        }
         let routes = Box::new(self.routes());
         self.ctx.respond(to, Response::Routes(routes));
     }

@@ -1,9 +1,9 @@
 //! The topics that the epoch lane knows, folded from every region's definitions. [`crate::region::epoch`] logs them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Decoder, Encoder, Epoch, MAX_ORIGINS, Malformed, Origin, Principal, Retain, Schema, Shard,
+    Decoder, Encoder, Epoch, Lane, MAX_ORIGINS, Malformed, Origin, Principal, Retain, Schema, Shard,
     TopicDefinition, TopicId, Wire,
 };
 
@@ -17,6 +17,9 @@ pub(crate) struct Catalogue {
     /// The region was added to a cluster, and has caught up with what the older regions knew (K5).
     #[wire(since = 7)]
     pub has_joined: bool,
+    /// The epoch lane has lost records, and these lanes have yet to say what they know of topics (K6).
+    #[wire(since = 7)]
+    pub unheard_lanes: BTreeSet<Lane>,
 }
 
 impl Catalogue {
@@ -52,6 +55,7 @@ impl Catalogue {
                 self.topics.entry(id).and_modify(|topic| topic.recreated_in = fence);
             }
             CatalogueChange::Joined => self.has_joined = true,
+            CatalogueChange::UnheardLanes(lanes) => self.unheard_lanes = lanes,
             CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
             CatalogueChange::CreatedBy(principal) => *self.created_by.entry(principal).or_default() += 1,
         }
@@ -120,6 +124,7 @@ impl Catalogue {
             logged_for: regions,
             created_by: self.created_by.clone(),
             has_joined: true,
+            unheard_lanes: BTreeSet::new(),
         }
     }
 }
@@ -261,6 +266,15 @@ pub(crate) enum CatalogueChange {
     Recreated(TopicId, Epoch),
     #[wire(tag = 5, since = 7)]
     Joined,
+    #[wire(tag = 6, since = 7)]
+    UnheardLanes(BTreeSet<Lane>),
+}
+
+/// A topic as of its last raise. Every lane keeps one, in case the epoch lane loses that (K6).
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct RaisedTopic {
+    pub first_shards: u32,
+    pub definition: TopicDefinition,
 }
 
 /// A topic's count of shards, whose top bit is set once it is deleted. So the number only rises.

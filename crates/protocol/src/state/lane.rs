@@ -11,7 +11,7 @@ use sennit_wire::{
 
 use super::admissions::{Admission, Admissions};
 use super::agreements::{AgreementBatch, AgreementLog};
-use super::catalogue::{Catalogue, CatalogueChange, ShardCount, ShardCounts};
+use super::catalogue::{Catalogue, CatalogueChange, RaisedTopic, ShardCount, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
@@ -89,6 +89,8 @@ pub(crate) struct LaneState {
     /// How far a head last knew the lane's backup to be behind, if that was far.
     #[wire(since = 7)]
     pub backup_lag_ms: u64,
+    #[wire(since = 7)]
+    pub raised_topics: BTreeMap<TopicId, RaisedTopic>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -193,6 +195,11 @@ pub(crate) enum Change {
     /// The lane was overruled, and may have lost what it knew of any named writer.
     #[wire(tag = 53)]
     DoubtWriters { now_ms: u64 },
+    /// For the same reason, every named writer must be opened again before it appends here.
+    #[wire(tag = 100, since = 7)]
+    InterruptWriters,
+    #[wire(tag = 101, since = 7)]
+    RaisedTopic(TopicId, Box<RaisedTopic>),
     /// Any name may have an owner that the epoch lane has not heard of.
     #[wire(tag = 54, since = 7)]
     DoubtNames,
@@ -261,6 +268,8 @@ impl LaneState {
                 self.name_owners = NameOwners::restored(Some(&self.name_owners));
                 self.name_owners.is_incomplete = true;
             }
+            Change::InterruptWriters => self.dedup.interrupt_all(),
+            Change::RaisedTopic(id, topic) => drop(self.raised_topics.insert(id, *topic)),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.generation_history.add_fork(first),

@@ -40,7 +40,7 @@ pub(crate) use self::agreements::{
     AgreementWriter, AtomicEntry, Attempt, Decision, LoggedAt, OpenAgreements, Reservation,
 };
 pub(crate) use self::ancestry::{Ancestry, Timeline};
-pub(crate) use self::catalogue::{Catalogue, CatalogueChange, CatalogueEntry, ShardCount, bit};
+pub(crate) use self::catalogue::{Catalogue, CatalogueChange, CatalogueEntry, RaisedTopic, ShardCount, bit};
 pub(crate) use self::cluster_map::{
     ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Placement, RegionUuids, ReplicaSet,
 };

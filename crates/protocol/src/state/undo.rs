@@ -140,7 +140,10 @@ impl Undo {
         let (id, logged) = match change {
             CatalogueChange::Logged(_, definition) => (definition.validate().ok()?, Some(definition)),
             CatalogueChange::KeyModuli(id, _) | CatalogueChange::Recreated(id, _) => (*id, None),
-            CatalogueChange::LoggedFor(_) | CatalogueChange::CreatedBy(_) | CatalogueChange::Joined => {
+            CatalogueChange::LoggedFor(_)
+            | CatalogueChange::CreatedBy(_)
+            | CatalogueChange::Joined
+            | CatalogueChange::UnheardLanes(_) => {
                 return None;
             }
         };

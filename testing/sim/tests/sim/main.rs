@@ -50,6 +50,7 @@ mod open_bugs;
 mod operations;
 mod overrule;
 mod overruled_keys;
+mod overruled_lanes;
 mod pacing;
 mod places_in_raises;
 mod planned_moves;

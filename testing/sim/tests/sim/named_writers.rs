@@ -273,7 +273,8 @@ fn an_atomic_append_that_outlives_an_overrule_is_not_denied() {
         assert_eq!([ask(&mut world, "billing", 2), ask(&mut world, "refunds", 1)], [Ok(false); 2]);
         told
     });
-    assert!(told.contains(&Ok(true)) && told.contains(&Err(Undecided::Restored)), "{told:?}");
+    // BUG-3780: nor is it affirmed, since one of its shards lacks it.
+    assert_eq!(told, [Err(Undecided::Restored); 2]);
 }
 
 /// BUG-1840. Only the epoch lane knew who owns the name, and how far earlier owners had got.

@@ -67,7 +67,12 @@ impl NamedWriter {
     ) -> Result<bool, Undecided> {
         let was_committed =
             self.was_committed_here_among(number, placements).ok_or(Undecided::Forgotten(number))?;
-        if was_committed {
+        if was_committed
+            && number > taken_over_at(self.ownership)
+            && placements.iter().any(|(_, shards)| self.may_have_lost_a_part(shards))
+        {
+            return Err(Undecided::Restored);
+        } else if was_committed {
             // To pass over this number now leaves no gap.
             _ = self.accounted_through.compare_exchange(
                 number - 1,
@@ -98,6 +103,14 @@ impl NamedWriter {
         shards.len() > 1
             && self.writer_states[usize::from(self.lane_for(shards).0)].overruled_ms > 0
             && overrules(&self.writer_states) != overrules_at_claim
+    }
+
+    /// The same, for any of its lanes. The one that decided it would still say that it is committed.
+    fn may_have_lost_a_part(&self, shards: &[Shard]) -> bool {
+        let is_overruled =
+            |shard: &Shard| self.writer_states[usize::from(self.layout.lane_of(*shard).0)].overruled_ms > 0;
+        let is_claimed_since = matches!(self.ownership, Ownership::Own { overrules: then, .. } if then == overrules(&self.writer_states));
+        shards.len() > 1 && shards.iter().any(is_overruled) && !is_claimed_since
     }
 
     /// As [`Self::was_committed`], for this token in this region, whoever else has used the name. None if its lane has forgotten.

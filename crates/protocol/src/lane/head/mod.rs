@@ -40,11 +40,12 @@ use self::wanted_clock::WantedClock;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::lane::atomic::{Coordinator, Outbox, Participant, TagQueue};
-use crate::lane::log::{Log, OnCommit, PendingAppend, RecordBuilder, RegionAction, suspend_retention};
+use crate::lane::log::{Log, OnCommit, PendingAppend, RecordBuilder, RegionAction, doubt_catalogue};
 use crate::messages::{
     Ack, AtomicMessage, AtomicMessages, ClockUpdate, ConnectionId, HeadMessage, LaneProgress, LogStatus,
     Proposal, ToCoordinator, ToParticipant,
 };
+use crate::state::legacy::can_store_overrule_repairs;
 use crate::state::{Change, KeyClaim, Placement, WriterName};
 use crate::timeouts::{CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
 
@@ -115,12 +116,15 @@ impl Head {
         let is_epoch_lane = lane == ctx.setup.layout.epoch_lane();
         if placement.overruled {
             builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
+            if can_store_overrule_repairs(ctx.store.version()) {
+                builder.change(ctx, Change::InterruptWriters);
+            }
             builder.change(ctx, Change::DoubtKeys);
             builder.change(ctx, Change::DoubtUndatedKeys);
             lost_keys::forget_if_known(ctx, &mut builder);
         }
         if placement.overruled && is_epoch_lane {
-            suspend_retention(ctx, &mut builder);
+            doubt_catalogue(ctx, &mut builder);
         }
         builder.finish(ctx);
         pipeline.send(ctx, &mut builder);
@@ -245,7 +249,11 @@ impl Head {
                 ctx.setup.layout.epoch_lane(),
                 HeadMessage::Deleted(self.lane, log.state.deleted_shards),
             ),
-            HeadMessage::ShardCounts(counts) => self.handle_shard_counts(ctx, counts),
+            HeadMessage::ShardCounts(topics) => self.handle_shard_counts(ctx, topics),
+            HeadMessage::KnownTopicsQuery { admissions } => {
+                self.send_clock_update(ctx, log, ctx.setup.layout.epoch_lane(), admissions);
+                self.send_known_topics(ctx);
+            }
             // The server gives the rest to the region's head, or to retention.
             _ => {}
         }

@@ -17,7 +17,8 @@ use sennit_wire::{Lane, Origin, Refusal, Response, Shard, Time, TopicId};
 use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
-use crate::messages::{ConnectionId, HeadMessage, HeadTime};
+use crate::messages::{ConnectionId, HeadMessage, HeadTime, LaneTopics};
+use crate::state::legacy::can_store_overrule_repairs;
 use crate::state::{Change, bit};
 use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
 
@@ -111,8 +112,24 @@ impl Head {
     }
 
     /// Logs those that are news. There are no more of them than the catalogue has, even if the head cannot commit.
-    pub(super) fn handle_shard_counts(&mut self, ctx: &NodeContext, counts: Vec<(TopicId, u32)>) {
-        for (topic, shards) in counts {
+    pub(super) fn send_known_topics(&self, ctx: &mut NodeContext) {
+        let state = &self.builder.state;
+        let counts = state.shard_counts.from(TopicId(0)).map(|(topic, count)| (topic, count.0)).collect();
+        let topics = LaneTopics { counts, raised: state.raised_topics.clone().into_iter().collect() };
+        ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::KnownTopics(self.lane, topics));
+    }
+
+    pub(super) fn handle_shard_counts(&mut self, ctx: &NodeContext, topics: LaneTopics) {
+        for (id, topic) in
+            topics.raised.into_iter().filter(|_| can_store_overrule_repairs(ctx.store.version()))
+        {
+            let known = self.builder.state.raised_topics.get(&id);
+            if known.is_none_or(|it| it.definition.shards < topic.definition.shards) {
+                self.builder.change(ctx, Change::RaisedTopic(id, topic.into()));
+                self.builder.finish_if_full(ctx);
+            }
+        }
+        for (topic, shards) in topics.counts {
             if shards > self.builder.state.shard_counts.of(topic).0 {
                 self.builder.change(ctx, Change::ShardCount(topic, shards));
                 self.wait_queue.wake(BlockedOn::Lane);

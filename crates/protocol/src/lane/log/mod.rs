@@ -29,7 +29,7 @@ pub(crate) use self::record_builder::record_time;
 pub(crate) use self::record_builder::{OnCommit, RecordBuilder, RunPlace};
 pub(crate) use self::region_action::RegionAction;
 use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
-pub(crate) use self::trims::{has_uncommitted_trim, suspend_retention, undo_uncommitted_trim};
+pub(crate) use self::trims::{doubt_catalogue, has_uncommitted_trim, undo_uncommitted_trim};
 use crate::context::NodeContext;
 use crate::messages::{
     CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage, Subject,

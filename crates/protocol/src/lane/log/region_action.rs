@@ -12,7 +12,7 @@ pub(crate) enum RegionAction {
     /// Tell a region's lane that no topic here has the shard.
     SendShardUnknown(Origin, Lane, Shard, HeadTime),
     /// Tell every lane how many shards a topic has.
-    SendShardCount(TopicId, u32),
+    SendShardCount(TopicId),
     /// Tell every lane what a changed retention lets go of.
     SendHorizons,
     /// Lanes may go on deleting under the retention that this record replaces, until their leases end. None is the region's.

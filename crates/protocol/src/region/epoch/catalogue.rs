@@ -24,7 +24,7 @@ use sennit_wire::{
 use super::raises::needs_fence;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{RecordBuilder, RegionAction};
-use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, ShardCount, bit, legacy};
+use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit, legacy};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
@@ -257,7 +257,7 @@ pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: To
 pub(super) fn announce(ctx: &NodeContext, builder: &mut RecordBuilder, definition: &TopicDefinition) {
     if builder.state.catalogue.may_announce(ctx, definition) {
         let topic = definition.validate().expect("only valid definitions are logged");
-        builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(definition).0));
+        builder.on_commit_for_region(RegionAction::SendShardCount(topic));
     }
 }
 

@@ -23,6 +23,11 @@ impl Catalogue {
     pub fn is_joining(&self, ctx: &NodeContext) -> bool {
         ctx.map.elders != 0 && !self.has_joined
     }
+
+    /// Whether it must answer nothing, because it is joining or has yet to [regain what it lost](super::lost_topics).
+    pub fn is_incomplete(&self, ctx: &NodeContext) -> bool {
+        self.is_joining(ctx) || !self.unheard_lanes.is_empty()
+    }
 }
 
 /// Ends the wait if it can. All that has been read from `remotes` must have been merged. Readers here have all of each
@@ -43,6 +48,13 @@ pub(super) fn try_join(
     }
     let elders = || remotes.iter().filter(|it| ctx.map.elders & bit(it.origin()) != 0);
     let has_told_all = |elder: &RemoteAdmissions| elder.read_deps[ctx.setup.origin] > Epoch(0);
+    // K7: a deletion waits to be admitted, which a retired region's last ones never may be.
+    let has_deletion = |elder: &RemoteAdmissions| {
+        elder.deletions.front().is_some_and(|(epoch, _)| {
+            !ctx.map.retired.contains(&elder.origin())
+                || *epoch <= RemoteRegions::admitted_by_any(ctx, elder.origin())
+        })
+    };
     let is_spent = |elder: &RemoteAdmissions| {
         ctx.map.retired.contains(&elder.origin())
             && elder.has_read_all(ctx)
@@ -53,7 +65,7 @@ pub(super) fn try_join(
         ctx.map.retired.contains(&elder.origin())
             || elder.knew_us_in.is_some_and(|epoch| epoch.0 <= readable[elder.origin()].0 + 1)
     };
-    if !elders().all(|it| has_told_all(it) && is_copied(it) || is_spent(it)) {
+    if !elders().all(|it| has_told_all(it) && is_copied(it) || is_spent(it)) || elders().any(has_deletion) {
         return;
     }
     let has_missed_trim = builder.state.retention.trims.values().any(|it| it.regions <= ctx.setup.origin.0);

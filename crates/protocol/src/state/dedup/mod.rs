@@ -208,11 +208,9 @@ impl DedupTable {
         }
         match self.names.get(&(principal, writer.key)) {
             Some(named) if named.incarnation > writer.incarnation => Err(Refusal::Fenced),
-            Some(named) if named.incarnation == writer.incarnation && named.interrupted => {
-                Err(Refusal::Interrupted)
-            }
-            Some(named) if named.incarnation == writer.incarnation => Ok(()),
-            _ => Err(Refusal::Malformed),
+            Some(named) if named.incarnation == writer.incarnation && !named.interrupted => Ok(()),
+            // An opening that the lane does not know was lost in an overrule.
+            _ => Err(Refusal::Interrupted),
         }
     }
 
@@ -244,6 +242,14 @@ impl DedupTable {
             }
         });
         self.names.close_beyond(MAX_OPEN_WEIGHT);
+    }
+
+    pub fn interrupt_all(&mut self) {
+        let names = self.names.survey(|_| (), |_| ()).into_iter().map(|(name, ..)| (name, ())).collect();
+        self.names.edit_many(names, |named, ()| {
+            named.interrupted = true;
+            true
+        });
     }
 
     /// Counts the writer's batches afresh, and returns how far they had got.

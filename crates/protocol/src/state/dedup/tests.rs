@@ -101,7 +101,7 @@ fn a_named_writer_stops_at_a_refused_batch_and_learns_where_when_it_opens_again(
     writers.fence((ME, 1), 2);
     writers.fence((ME, 1), 1);
     let verdicts = [1, 2, 3].map(|incarnation| writers.check_fence(writer(incarnation)));
-    assert_eq!(verdicts, [Err(Refusal::Fenced), Ok(()), Err(Refusal::Malformed)]);
+    assert_eq!(verdicts, [Err(Refusal::Fenced), Ok(()), Err(Refusal::Interrupted)]);
     let writer_state = writers.writer_state((ME, 1), Stamp::ZERO);
     assert_eq!((writer_state.batched_through, writer_state.atomics), (40, vec![41]));
 }
