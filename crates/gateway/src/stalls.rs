@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sennit::machine::CALLERS_PATIENCE;
 
+use crate::turns::let_all_run;
+
 /// In a stall of this length a caller may have hung up, but is taken to have said so.
 const SHORT_STALL: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(250);
@@ -23,13 +25,21 @@ struct State {
     ended_at: Option<Instant>,
     /// The same, counting short stalls too.
     short_ended_at: Option<Instant>,
+    /// How many stalls have been noticed, and how many have ended. One lasts until each connection has run again.
+    noticed: u64,
+    ended: u64,
 }
 
 impl Stalls {
     /// The thread must run this for as long as it serves.
     pub async fn watch(&self) {
         loop {
-            self.update();
+            let State { noticed, ended, .. } = self.update();
+            if ended < noticed {
+                let_all_run().await;
+                self.update();
+                self.0.lock().ended = noticed;
+            }
             tokio::time::sleep(TICK).await;
         }
     }
@@ -53,6 +63,9 @@ impl Stalls {
     fn update(&self) -> State {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         if state.ran_at.is_some_and(|ran_at| now - ran_at >= CALLERS_PATIENCE) {
+            state.noticed += 1;
+        }
+        if state.ended < state.noticed {
             state.ended_at = Some(now);
         }
         if state.ran_at.is_some_and(|ran_at| now - ran_at >= SHORT_STALL) {
@@ -60,5 +73,38 @@ impl Stalls {
         }
         state.ran_at = Some(now);
         *state
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::try_join_all;
+    use sennit_wire::Principal;
+    use tokio::task::{LocalSet, spawn_local};
+
+    use super::*;
+    use crate::take_turns;
+
+    /// BUG-3802.
+    #[tokio::test]
+    async fn a_stall_lasts_until_each_connection_has_had_its_turn() {
+        let stalls = Stalls::default();
+        stalls.0.lock().ran_at = Some(Instant::now() - CALLERS_PATIENCE);
+        let connect = |_| {
+            let stalls = stalls.clone();
+            spawn_local(take_turns(|| Some(Principal(7)), async move {
+                let is_doubted = stalls.may_have_held(Instant::now());
+                std::thread::sleep(BACKLOG_TIME / 3);
+                is_doubted
+            }))
+        };
+        let serve = async {
+            let watched = stalls.clone();
+            spawn_local(async move { watched.watch().await });
+            assert_eq!(try_join_all((0..5).map(connect)).await.unwrap(), [true; 5]);
+            tokio::time::sleep(TICK).await;
+            assert!(!stalls.may_have_held(Instant::now() + BACKLOG_TIME));
+        };
+        LocalSet::new().run_until(serve).await;
     }
 }

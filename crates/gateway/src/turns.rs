@@ -69,6 +69,16 @@ pub async fn take_turns<T>(principal: impl Fn() -> Option<Principal>, work: impl
     }
 }
 
+/// Waits until each connection that has work now has run.
+pub(crate) async fn let_all_run() {
+    // The first lets the runtime find the sockets that are ready, and the second goes behind their tasks.
+    yield_now().await;
+    yield_now().await;
+    for turn in TURNS.with_borrow(|turns| Vec::from_iter(turns.values().cloned())) {
+        drop(turn.queue.lock().await);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
