@@ -58,9 +58,12 @@ impl ClientCore {
         if answer == Ok(true) { CheckState::RolledBack } else { CheckState::Verified }
     }
 
-    /// Whether the lane has ever been overruled.
-    pub fn was_overruled(&self, lane: Lane) -> bool {
-        self.view.history.overrules.contains_key(&lane)
+    pub(crate) fn is_overruled_since(&self, anchor: Anchor) -> bool {
+        self.view.history.is_overruled_since(anchor)
+    }
+
+    pub(crate) fn overrule_mark(&self) -> u64 {
+        self.view.history.overrules.values().fold(0, |sum, generation| sum.wrapping_add(generation.0))
     }
 
     pub(super) fn handle_overrules(&mut self, now: Time, mut overrules: Vec<(Lane, Generation)>) {

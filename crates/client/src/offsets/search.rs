@@ -56,8 +56,10 @@ pub struct Search<'a> {
     floor: Place,
     /// Every place that it tries covers this. See [`Self::count_erased_first`].
     base: Place,
-    /// Lost records that the search has met, and has taken to be before its goal.
-    damage: Option<ReadError>,
+    /// The places that lost records have kept it from counting at. It first takes those to be before its goal.
+    uncountable: Vec<(Place, ReadError)>,
+    /// The losses that it has since found to be no earlier than its goal.
+    later_damage: Vec<ReadError>,
     /// The places whose offsets it has asked for.
     offsets: Vec<(Place, Option<u64>)>,
 }
@@ -91,7 +93,8 @@ impl<'a> Search<'a> {
             start,
             floor,
             base: Place::default(),
-            damage: None,
+            uncountable: Vec::new(),
+            later_damage: Vec::new(),
             offsets: Vec::new(),
         })
     }
@@ -176,8 +179,24 @@ impl<'a> Search<'a> {
         if offset >= sum(&self.at_end) {
             return Ok((offset == sum(&self.at_end)).then_some(self.end));
         }
-        let found = self.find(&Goal::Offset(offset)).await?;
-        if found.is_exact { Ok(Some(found.at)) } else { self.damage.take().map_or(Ok(None), Err) }
+        // Nothing can be counted beside lost records. If the offset is not after them, it may be before.
+        let outcome = loop {
+            let outcome = self.find(&Goal::Offset(offset)).await.and_then(|found| match found.is_exact {
+                true => Ok(Some(found.at)),
+                false => {
+                    let damage = found.before.iter().chain([&found.at]).find_map(|it| self.damage_at(it));
+                    damage.or(self.uncountable.last().map(|it| &it.1)).cloned().map_or(Ok(None), Err)
+                }
+            });
+            match outcome {
+                Err(error @ ReadError::Damaged { .. }) if !self.later_damage.contains(&error) => {
+                    self.later_damage.push(error)
+                }
+                outcome => break outcome,
+            }
+        };
+        self.later_damage.clear();
+        outcome
     }
 
     /// The end must meet or pass the goal.
@@ -233,6 +252,14 @@ impl<'a> Search<'a> {
             let index = guess.unwrap_or(low.midpoint(high).max(high.saturating_sub(step))).max(low + 1);
             step = step.saturating_mul(GALLOP);
             let landmark = match shared.run(FindLandmark::at_index(self.lane, index, clock)).await {
+                Err(error @ ReadError::Damaged { first, .. }) if self.later_damage.contains(&error) => {
+                    high = first.min(index);
+                    if high <= low + 1 {
+                        return Err(error);
+                    }
+                    interpolation = None;
+                    continue;
+                }
                 Err(error @ ReadError::Damaged { last, .. }) if last > low => {
                     (low, before) = (last, Err(error));
                     continue;
@@ -324,7 +351,13 @@ impl<'a> Search<'a> {
         Ok(match goal {
             Goal::Covering(other) if place.covers(other) => Ordering::Greater,
             Goal::Covering(_) => Ordering::Less,
-            Goal::Offset(offset) => self.offset_at(place).await?.map_or(Ordering::Less, |it| it.cmp(offset)),
+            Goal::Offset(offset) => match self.offset_at(place).await? {
+                Some(found) => found.cmp(offset),
+                None if self.damage_at(&place).is_some_and(|it| self.later_damage.contains(it)) => {
+                    Ordering::Greater
+                }
+                None => Ordering::Less,
+            },
             Goal::Within(limits) => self.count(place).await?.map_or(Ordering::Less, |counted| {
                 let is_within = limits.iter().zip(&counted).all(|(limit, it)| limit.covers(&it.entries));
                 if is_within { sum(&counted).cmp(&total(limits)) } else { Ordering::Greater }
@@ -334,6 +367,10 @@ impl<'a> Search<'a> {
                 if has_reached { sum(&counted).cmp(&total(least)) } else { Ordering::Less }
             }),
         })
+    }
+
+    fn damage_at(&self, place: &Place) -> Option<&ReadError> {
+        self.uncountable.iter().find(|(at, _)| at == place).map(|(_, damage)| damage)
     }
 
     async fn offset_at(&mut self, place: Place) -> Result<Option<u64>, ReadError> {
@@ -354,7 +391,7 @@ impl<'a> Search<'a> {
         }
         match self.client.count_at(self.shards, place).await {
             Err(error @ ReadError::Damaged { .. }) => {
-                self.damage = Some(error);
+                self.uncountable.push((place, error));
                 Ok(None)
             }
             // Any other such failure means that a trim has overtaken the search.

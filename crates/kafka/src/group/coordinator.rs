@@ -117,7 +117,10 @@ impl Coordinator {
     ) -> Result<T, ResponseError> {
         let mut live = self.live.lock();
         let group = live.as_mut().ok_or(ResponseError::NotCoordinator)?.groups.get_mut(name);
-        act(group.map_or(&mut Membership::default(), |it| &mut it.members), Instant::now())
+        let (mut nobody, now) = (Membership::default(), Instant::now());
+        let members = group.map_or(&mut nobody, |it| &mut it.members);
+        members.note_overrules(self.log.client().overrule_mark(), now);
+        act(members, now)
     }
 
     fn with_group<T>(
@@ -154,6 +157,7 @@ impl Coordinator {
             }
             let LiveGroup { members, .. } =
                 live.groups.entry(name.into()).or_insert_with(|| LiveGroup::new(Membership::default()));
+            members.note_overrules(self.log.client().overrule_mark(), Instant::now());
             (members.join(request, joiner, Instant::now())?, self.enrolment(group, members, subscriptions))
         };
         if let Some(change) = change {

@@ -121,7 +121,8 @@ async fn prepare(
         return Err(ResponseError::TopicAuthorizationFailed);
     }
     if let Some((version, last)) = &last
-        && (version.origin, last.offset) == (client.origin(), offset)
+        && last.offset == offset
+        && has_offset_here(client, *version, last)
         && last.bookmark.is_some()
     {
         return Ok(Commit { metadata: metadata.into(), ..last.clone() });
@@ -279,7 +280,13 @@ pub async fn bookmark_unless_rewound(
     Ok(commit.decode_bookmark().filter(|_| committed <= offset))
 }
 
-/// For another region's commit, it is the first offset here that the commit does not cover. If that cannot be told it is
+/// An offset holds only in the region that gave it, and only until its lane is overruled.
+fn has_offset_here(client: &Client, version: Version, commit: &Commit) -> bool {
+    version.origin == client.origin()
+        && commit.decode_bookmark().is_none_or(|bookmark| !client.may_predate_overrule(&bookmark))
+}
+
+/// Unless the commit's own holds, it is the first offset here that the commit does not cover. If that cannot be told it is
 /// the lowest, which skips nothing, and is out of range if records have been dropped.
 async fn offset_here(
     client: &Client,
@@ -287,7 +294,7 @@ async fn offset_here(
     version: Version,
     commit: &Commit,
 ) -> Result<u64, ResponseError> {
-    if version.origin == client.origin() {
+    if has_offset_here(client, version, commit) {
         return Ok(commit.offset);
     }
     let source = match Source::find_at(client, topic, *index as i32, commit.offset).await.map_err(for_groups)
@@ -297,6 +304,7 @@ async fn offset_here(
     };
     let Some(bookmark) = commit.decode_bookmark() else { return Ok(source.base) };
     match client.session().offset_of_bookmark(source.sets(), &bookmark).await {
+        Ok(offset) if version.origin == client.origin() => Ok(commit.offset.min(source.base + offset)),
         Ok(offset) => Ok(source.base + offset),
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
         Err(error) => Err(for_groups(error.into())),

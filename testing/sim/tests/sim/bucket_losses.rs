@@ -927,6 +927,46 @@ fn a_loss_that_no_region_can_repair_holds_up_no_other_repair() {
     assert!(matches!(&lost[..], [lost] if lost.contains(&old)), "{lost:?}");
 }
 
+/// BUG-3785 and BUG-3830. Nothing says that the lost object had no record of the snapshot's index, or of shard 1.
+#[test]
+fn snapshots_kafka_groups_and_earlier_offsets_outlast_an_accepted_loss() {
+    let mut shape = Shape::of(&[3], 1, 2);
+    shape.storage.cache_bytes = 0;
+    let mut world = world_with(shape, Some(0));
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let first = world.block_on(&process, async move {
+        let end = session.read([1], Start::End, Until::End).await.unwrap().bookmark();
+        session.save_snapshot("count", &end, b"state").await.unwrap();
+        session.append(1, "before").await.unwrap()
+    });
+    let appends = append(&mut world, 300);
+    await_uploads(&mut world);
+    world.harm_object(&objects(&world)[8], ObjectHarm::Delete);
+    accept_losses(&mut world, EAST);
+    let intact = read(&mut world, 0, Start::Beginning).0.len();
+    assert!(intact > 5, "{intact}");
+    let stamps = Vec::from_iter(appends[..intact].iter().map(|it| world.await_append(*it).unwrap()));
+
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        for (offset, pair) in (1..).zip(stamps.windows(2)) {
+            let place = session.bookmark_at([0], offset).await.unwrap().lowest_place()[EAST];
+            assert!((pair[0]..pair[1]).contains(&place), "{offset}");
+        }
+        let loading = session.load_snapshot("count").await.unwrap().unwrap();
+        assert_eq!(loading.read_to_end().await.unwrap(), b"state");
+
+        let (mut wanted, mut got) = (vec![first], Vec::new());
+        let mut reader = sennit::kafka_groups::ShardReader::open(&session, 1.into()).await.unwrap();
+        for _ in 0..2 {
+            wanted.push(session.append(1, "after").await.unwrap());
+            reader.catch_up(|entry| got.push(entry.stamp)).await.unwrap();
+            assert_eq!(got, wanted);
+        }
+    });
+}
+
 /// BUG-336. The sixteenth object is the only one to name those before it.
 #[test]
 fn readers_are_told_of_an_accepted_loss_and_all_else_goes_on() {

@@ -16,7 +16,7 @@ pub const SCAN_BYTES: u32 = 32 << 10;
 /// One read after another of a stream, a page at a time.
 pub struct PageProbe {
     pub stream: Stream,
-    call: CallId,
+    pub call: CallId,
 }
 
 pub enum Probed {

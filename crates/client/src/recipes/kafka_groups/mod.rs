@@ -34,20 +34,38 @@ impl ShardReader {
         Ok(Self { session: session.clone(), shard, reader, has_begun: false })
     }
 
-    /// Gives all that was acknowledged before the call, or what has replaced it.
+    /// Gives all that was acknowledged before the call and is not lost, or what has replaced it.
     pub async fn catch_up(&mut self, mut apply: impl FnMut(&Entry)) -> Result<(), ReadError> {
         loop {
             let had_begun = self.has_begun;
             self.reader.resume(Until::End);
-            while let Some(entries) = self.reader.next_batch().await.transpose()? {
-                self.has_begun = true;
-                entries.iter().for_each(&mut apply);
+            match self.read_to_end(&mut apply).await {
+                Err(error @ ReadError::Damaged { .. }) => {
+                    tracing::warn!(
+                        "Kafka groups go on without any commits that were in lost records: {error}"
+                    );
+                    let (entries, reader) = self.session.salvage(self.shard, Some(&self.bookmark())).await?;
+                    entries.iter().for_each(&mut apply);
+                    (self.reader, self.has_begun) = (reader, true);
+                    // That passed over trims too.
+                    self.reader.resume(Until::End);
+                    return self.read_to_end(&mut apply).await;
+                }
+                outcome => outcome?,
             }
             // Until its first entry a reader passes over trims, whose replacements may lie beyond the end that it had found.
             if had_begun || !self.has_begun && self.session.offsets([self.shard]).await?.kept == 0 {
                 return Ok(());
             }
         }
+    }
+
+    async fn read_to_end(&mut self, apply: &mut impl FnMut(&Entry)) -> Result<(), ReadError> {
+        while let Some(entries) = self.reader.next_batch().await.transpose()? {
+            self.has_begun = true;
+            entries.iter().for_each(&mut *apply);
+        }
+        Ok(())
     }
 
     pub fn bookmark(&self) -> Bookmark {

@@ -16,7 +16,7 @@ use sennit_wire::{
 };
 
 use crate::machine::Framed;
-use crate::{AppendError, Conditions, ReadError, Session, Start, Until};
+use crate::{AppendError, Conditions, Entry, ReadError, Session, Start, Until};
 
 /// How far back a replica looks for a trim to finish.
 const RECENT_RECORDS: u64 = 64;
@@ -90,8 +90,27 @@ pub struct SnapshotIndex {
 }
 
 impl SnapshotIndex {
-    /// Has all that was acknowledged in the region before this began.
+    /// Has all that was acknowledged in the region before this began, and is not lost.
     pub async fn load(session: &Session, shard: Shard) -> Result<Self, ReadError> {
+        match Self::load_from_last(session, shard).await {
+            Err(ReadError::Damaged { .. }) => {
+                let (entries, reader) = session.salvage(shard, None).await?;
+                let mut index = Self::new(shard, reader.bookmark());
+                entries.into_iter().for_each(|entry| index.apply(session, entry));
+                Ok(index)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn apply(&mut self, session: &Session, entry: Entry) {
+        let origins = session.client().shared().state.lock().machine.origins();
+        if let Ok(record) = IndexRecord::from_bytes(entry.data) {
+            self.merge(record, entry.stamp, origins);
+        }
+    }
+
+    async fn load_from_last(session: &Session, shard: Shard) -> Result<Self, ReadError> {
         let mut reader = session.read([shard], Start::Last(1), Until::End).await?;
         let last = reader.next().await.transpose()?.map(|entry| IndexRecord::from_bytes(entry.data));
         let start =
@@ -99,10 +118,7 @@ impl SnapshotIndex {
         reader = session.read([shard], start, Until::End).await?;
         let mut index = Self::new(shard, reader.bookmark());
         while let Some(entry) = reader.next().await.transpose()? {
-            let origins = session.client().shared().state.lock().machine.origins();
-            IndexRecord::from_bytes(entry.data)
-                .into_iter()
-                .for_each(|record| index.merge(record, entry.stamp, origins));
+            index.apply(session, entry);
         }
         Ok(Self { as_of: reader.bookmark(), ..index })
     }

@@ -16,6 +16,7 @@ struct Logged {
     protocol: String,
     leader: String,
     members: Vec<LoggedMember>,
+    overrule_mark: u64,
     running_at_ms: Trailing<Option<u64>>,
 }
 
@@ -51,6 +52,7 @@ impl Membership {
             leader: self.leader.clone(),
             members: self.members.iter().map(log).collect(),
             running_at_ms: Trailing(self.running_at_ms),
+            overrule_mark: self.overrule_mark,
         };
         let longest_session = self.members.values().map(|it| it.session_timeout).max().unwrap_or_default();
         Roster { encoded: logged.to_bytes(), longest_session }
@@ -76,6 +78,7 @@ impl Membership {
             leader,
             members,
             running_at_ms: Trailing(running_at_ms),
+            overrule_mark,
         } = Logged::from_bytes(encoded).ok()?;
         let mut all = Self {
             generation: generation as i32,
@@ -83,6 +86,7 @@ impl Membership {
             protocol,
             leader,
             running_at_ms,
+            overrule_mark,
             ..Self::default()
         };
         for logged in members {

@@ -44,6 +44,8 @@ pub struct Membership {
     revision: u64,
     /// When release 0.5.0 last logged that the members were running. It lasts through the generation after their adoption.
     running_at_ms: Option<u64>,
+    /// The region's [mark](sennit::Client::overrule_mark) when its members joined.
+    overrule_mark: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -102,6 +104,14 @@ pub struct Joiner {
 }
 
 impl Membership {
+    /// Members that were running before an overrule may be at offsets that now are other records'. So they are
+    /// dismissed, and begin again from their commits.
+    pub fn note_overrules(&mut self, mark: u64, now: Instant) {
+        if std::mem::replace(&mut self.overrule_mark, mark) != mark {
+            self.dismiss(now);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.members.is_empty()
     }
