@@ -16,6 +16,9 @@
 
 **Rejected.** Placing the keys by the old count has no such limit. But the entry would share no shard with its keys' later ones, so another client's append could precede it.
 
+**Why the rest is open.** This is reasoned, and was not built. A higher limit only moves the refusal: keys on 16 shards of 16 topics can spread over 16,384.
+Each copy has the data and lists every shard, so 1 MiB on 1,024 shards would be 1 GiB, and the lists alone about 9 MB. A whole fix needs one stored copy for each lane, which is a new format for chunks.
+
 **The cost.** Such an entry has up to 64 copies, and each lists all of its shards.
 
 **Test.** `an_append_to_many_keys_goes_on_after_a_raise_and_any_retry_gets_its_stamp`. `open_bug_an_append_to_hundreds_of_keys_goes_on_after_a_raise` shows what is left.

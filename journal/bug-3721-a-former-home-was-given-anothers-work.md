@@ -10,4 +10,4 @@
 
 **Cost.** Two stamps for each region in every plan.
 
-**Test.** `a_home_that_never_did_the_work_is_not_given_it_when_the_group_comes_to_run_in_every_region`.
+**Test.** `a_home_that_never_did_the_work_is_not_given_it_when_the_group_comes_to_run_in_every_region`. Its first form passed without the fix, since it only counted payments. Only the seed was seen to fail.

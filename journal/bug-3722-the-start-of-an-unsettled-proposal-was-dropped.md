@@ -11,4 +11,4 @@ The proposals expired in one region, which then created the group from `oldest`.
 
 At first a loser's work then went unreported, since its places had gone back before it heard that it had lost. The same seeds found that. The report now goes by the furthest work from any start.
 
-**Test.** `the_work_of_a_loser_with_a_later_start_is_named_though_the_winner_has_no_member` and `the_start_of_a_proposal_that_was_never_settled_counts`.
+**Test.** `the_work_of_a_loser_with_a_later_start_is_named_though_the_winner_has_no_member` and `the_start_of_a_proposal_that_was_never_settled_counts`. The first was not seen to fail, though its seed was.

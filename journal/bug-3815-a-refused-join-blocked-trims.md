@@ -7,6 +7,7 @@
 **Cause.** A join tells the catalogue its topics before it is judged, and the catalogue never forgets one.
 
 **Fix.** Nodes take those topics only from a token that may read the group's log. A join that names a topic which the catalogue lacks first loads the group, and is refused there.
+At first that load let an expired group pass, as another independent test showed. It now allows only what the member will.
 
 **Cost.** A join makes one more lookup. Two joins that race to create a group still leave both of their lists, since either may win.
 

@@ -360,9 +360,11 @@ impl Progress {
 
     /// The group went on with one home at a time, and lastly `former`, until it heard that it runs in every region. That work
     /// counts only for the region that did it. If several did, it cannot be told apart, and is done again.
+    /// Its start counts for all.
     fn take_unshared_work(&mut self, former: Origin, other: Self) {
         let (known, commits) = (self.commits.in_shared_row, other.commits.in_shared_row);
-        self.own_row(former).merge(other.shared.without_work());
+        self.shared.merge(other.shared.without_work());
+        self.spread_shared_row();
         match Vec::from_iter(commits.iter().filter(|(region, last)| known[*region] < *last))[..] {
             [] => self.own_row(former).merge(other.shared),
             [(worker, _)] => self.own_row(worker).merge(other.shared),

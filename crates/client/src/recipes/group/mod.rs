@@ -136,7 +136,7 @@ impl Session {
             }
         }
         let own = Subscription::new(&topics)?;
-        client.check_new_topics(name, &own).await?;
+        client.check_new_topics(name, &own, options.tolerance()).await?;
         // A group that exists keeps its retention.
         let retain =
             topics.iter().map(|it| it.retain().for_group_log()).reduce(Retain::longer).unwrap_or_default();
@@ -321,7 +321,12 @@ impl Client {
 
     /// The catalogue never forgets that a member has named a topic, and that can hold back its trims. So a join that names a
     /// new one is judged first.
-    async fn check_new_topics(&self, name: &str, named: &Subscription) -> Result<(), GroupError> {
+    async fn check_new_topics(
+        &self,
+        name: &str,
+        named: &Subscription,
+        tolerance: Tolerance,
+    ) -> Result<(), GroupError> {
         let log = match self.describe_topic(&log_name(name)?).await {
             Err(TopicError::Unknown(_)) => return Ok(()),
             found => found?,
@@ -329,12 +334,7 @@ impl Client {
         if named.topics().all(|it| log.is_group_on(&[it.id().shard_range()])) {
             return Ok(());
         }
-        self.load_log(log, Tolerance::Expiry)
-            .await?
-            .log
-            .state
-            .iter()
-            .try_for_each(|it| it.check_topics(named))
+        self.load_log(log, tolerance).await?.log.state.iter().try_for_each(|it| it.check_topics(named))
     }
 
     async fn may_be_group_on(&self, name: &str, bookmark: &Bookmark) -> Result<bool, TopicError> {

@@ -318,3 +318,17 @@ fn the_start_of_a_proposal_that_was_never_settled_counts() {
     shop.wait(2);
     assert_eq!(shop.describe(EAST).lag_entries, 1);
 }
+
+/// BUG-3723.
+#[test]
+fn a_rivals_earlier_start_counts_in_every_region_that_the_group_has_come_to_run_in() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    shop.run(WEST, async |client| join(&client).await.leave().await);
+    shop.run(EAST, async |client| join_from(&client, Start::End).await.leave().await);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    shop.world.mend_all();
+    shop.wait(3);
+    assert_eq!([EAST, WEST].map(|region| shop.describe(region).lag_entries), [2, 2]);
+}
