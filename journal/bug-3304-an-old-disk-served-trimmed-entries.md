@@ -18,7 +18,7 @@ That holder must be a member, unless most of the region is running. After a paus
 
 **Cost.** A lane cannot be read while its only running holder has restarted or woken. After any such pause, reads wait for a round trip.
 
-**Why the rest has no fix.** Take a lane on nodes a, b and c, and a new client that reaches only a. These two runs give a and the client the same inputs:
+**What a fix of the rest would cost.** Take a lane on nodes a, b and c, and a new client that reaches only a. These two runs give a and the client the same inputs:
 
 1. The machines of b and c lose power. The promises say that a still serves what it knows to be committed.
 2. Node a is cut off. The others replace it, and acknowledge a trim.
@@ -34,5 +34,7 @@ One of three things has to give, whatever the design:
 
 A refused connection does not tell the runs apart, since firewalls refuse too. Nor does it help that a saw the others die, as in the open script: they may have trimmed during the cut.
 Two stale nodes are the same case, with the pair in the place of a. To need all three would stop reads whenever one stays down after a power cut.
+
+An independent review found that this shows a trade-off, and not that no fix exists. The lease costs only availability, which the project gives up before a right answer. It has not been tried.
 
 **Test.** Three scripts in `stale_nodes.rs`, and mutant 3304. `open_bug_a_node_that_is_cut_off_gives_no_trimmed_entry` shows what is left.

@@ -15,6 +15,8 @@ Entries that an earlier head dated can still seem older, by the difference betwe
 **The second fix.** An independent test of the first restarted the region, and the steady clock's ages are only in memory. Storing them would not do, since no trusted clock says how long the nodes were down.
 So each replica reports which entries are older than its own membership. If another region lacks one that no running replica has timed, `status` is not healthy, and says that it was written before a restart.
 
+A test of that fix had a paused replica rejoin, and vouch for entries that it had missed. A replica now counts from its last unbroken run of generations (`a_replica_that_rejoins_after_a_fast_clock_hides_no_backlog`).
+
 **Cost.** After a power cut, `status` waits for the whole of the old backlog. Until then `lag_ms` and the metric are the greater of the dated age and the time since the restart.
 
 **Tests.** `a_wrong_clock_is_not_lag`, `clocks_that_were_fast_hide_no_lag` with mutant 3600, and `a_restart_after_a_fast_clock_hides_no_backlog`, which failed without the second.

@@ -15,6 +15,9 @@ But `add-node` on a stale file puts such a name in another region's place, and `
 
 Each node's report now has its own names for the regions. `retire` is the only order that names another region by its place, and it refuses unless every node that answers agrees on that name. `status` warns of any that differs.
 
+An independent test of that fix paused the only survivor, which woke to get the order unchecked. A survivor is now given it only after its own report has confirmed the name.
+`adoptions/a_stale_file_retires_a_healthy_region_while_the_other_is_paused.py` shows that.
+
 **Cost.** A region cannot be retired in the middle of its renaming. A reader still labels entries with its own file's names.
 
 **Test.** `a_cluster_file_that_swaps_two_other_regions_is_refused`, which failed without either fix, and `adoptions/a_file_with_another_region_in_a_place_retires_it.py`.

@@ -26,4 +26,6 @@ In the second, to call the topic settled is a wrong answer. Only central can tel
 
 What is left is only a wait. On real processes in that state, a key's bookmark from 0.5.0 repeated none of 20 atomic entries.
 
+An independent review found that the two histories cover only topics' counts, and not writers' numbers or deleted names. An operator could also confirm the write-off. Neither has been tried.
+
 **Tests.** `survivors_that_are_in_touch_through_a_third_stop_waiting_for_it_too`, and `a_split_does_not_make_a_region_wait_again_for_one_that_was_retired`, with mutant 3633.

@@ -7,6 +7,6 @@
 **Cause.** The simulator's crowd leaves some readers unpolled for up to 2 s, and did not record that. The two were left for 0.69 and 1.45 s, and each ended as soon as it was polled.
 Both seeds have a weak node, which was a false lead.
 
-**Fix.** The history has `read_paused`. The waits before and after a pause are each judged, and a follower that is paused is no witness of a late heal.
+**Fix.** The history has `read_paused`. The waits before and after a pause add up. A follower that is paused, however briefly, is no witness of a late heal, which makes that check a little weaker.
 
 **Test.** `a_reader_waits_only_while_it_is_asked`, and both seeds.

@@ -17,7 +17,7 @@ use sennit_wire::{AdminCommand, Cluster, Epoch, EpochVector, Origin, RegionRepor
 use tokio::time::{Instant, sleep};
 
 use crate::machine::{RunAdminCommand, region_name};
-use crate::{Client, RetireError};
+use crate::{Client, OrderError, RetireError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -72,11 +72,46 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
             },
             Step::Retire { survivors, outcome } => {
                 // Each is told, even if another cannot be.
-                let orders = survivors.into_iter().map(|it| order(it, AdminCommand::Retire(region)));
+                let orders = survivors
+                    .into_iter()
+                    .map(async |it| tell_survivor(client_of(it)?, region, timeout).await);
                 join_all(orders).await.into_iter().collect::<Result<(), _>>()?;
                 return Ok(outcome);
             }
         }
+    }
+}
+
+/// An order names a region by its place, and a stale cluster file can have another region there.
+fn check_name<'a>(
+    cluster: &Cluster,
+    region: Origin,
+    reports: impl Iterator<Item = &'a Report>,
+) -> Result<(), RetireError> {
+    let views = reports.flat_map(|it| &it.regions).filter(|it| it.origin == region);
+    match views.filter_map(|it| it.other_name(cluster)).min() {
+        Some(name) => Err(RetireError::OtherName { region: region_name(cluster, region), name: name.into() }),
+        None => Ok(()),
+    }
+}
+
+/// Gives the order only once the survivor has shown that it has the same name for the region.
+async fn tell_survivor(survivor: &Client, region: Origin, timeout: Duration) -> Result<(), RetireError> {
+    let failed = |cause| RetireError::Order { region: survivor.region_name(survivor.origin()), cause };
+    let began = Instant::now();
+    loop {
+        let reports = Vec::from_iter(survivor.reports().await.into_iter().filter_map(|(_, report)| report));
+        if !reports.is_empty() {
+            check_name(survivor.cluster(), region, reports.iter())?;
+            return survivor
+                .shared()
+                .run(RunAdminCommand::new(AdminCommand::Retire(region)))
+                .await
+                .map_err(failed);
+        } else if began.elapsed() >= timeout {
+            return Err(failed(OrderError::Unconfirmed));
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -109,11 +144,7 @@ impl Retirement {
         }
         let survey = Survey::new(&self.cluster, self.region, reports);
         let region = region_name(&self.cluster, self.region);
-        // An order names a region by its place, and a stale file can have another region there.
-        let views = reports.iter().flatten().flat_map(|it| &it.regions).filter(|it| it.origin == self.region);
-        if let Some(name) = views.filter_map(|it| it.other_name(&self.cluster)).min() {
-            return Err(RetireError::OtherName { region, name: name.into() });
-        }
+        check_name(&self.cluster, self.region, reports.iter().flatten())?;
         let finish = |outcome| Ok(Step::Retire { survivors: survey.survivors.clone(), outcome });
         if !survey.has_successor() && (self.loss == Loss::Refuse || survey.survivors.is_empty()) {
             return Err(RetireError::LastRegion { region });

@@ -89,12 +89,12 @@ impl Ledger {
         }
     }
 
-    /// The waits before and after a pause are each judged.
+    /// The waits before and after a pause add up.
     pub(super) fn pause_read(&mut self, during: Range<Time>, id: u64, report: &mut Report) {
         let Some(number) = self.live_reader(id, report) else { return };
         let reader = &mut self.readers[number as usize];
-        reader.progress(during.start, self.header.allowance(self.header.bounds.local_wait_ms));
-        reader.latest = during.end;
+        let counted = reader.pauses.last().map_or(during.start, |last| last.end.max(during.start));
+        reader.latest = reader.latest.saturating_add(during.end.saturating_sub(counted));
         reader.pauses.push(during);
     }
 

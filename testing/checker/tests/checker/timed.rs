@@ -57,7 +57,7 @@ fn a_read_never_ends_during_a_split() {
 /// BUG-3762.
 #[test]
 fn a_reader_waits_only_while_it_is_asked() {
-    for (before_ms, after_ms) in [(0, 0), (1000, 0), (0, 1000)] {
+    for (before_ms, after_ms) in [(0, 0), (1000, 0), (0, 1000), (600, 600)] {
         let mut script = timed();
         script.mark(CUT).reader(EAST, &[0], Start::Oldest, Until::End).wait_ms(before_ms);
         script.mark(Event::ReadPaused { reader: 101, nanos: 2_000_000_000 }).wait_ms(2000 + after_ms);

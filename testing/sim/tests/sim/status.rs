@@ -107,6 +107,30 @@ fn a_restart_after_a_fast_clock_hides_no_backlog() {
     assert_lag_ends(world);
 }
 
+/// BUG-3600.
+#[test]
+fn a_replica_that_rejoins_after_a_fast_clock_hides_no_backlog() {
+    let mut world = World::healthy(Shape::plain(2));
+    let mut nodes = world.nodes_of(EAST);
+    let absent = nodes.pop().unwrap();
+    world.pause(absent, Duration::from_secs(60));
+    world.run_for(Duration::from_secs(3));
+    nodes.iter().for_each(|node| world.jump_wall_clock(*node, 240_000));
+    world.drop_messages(|it| it.shipment().is_some() && matches!(it.to, Party::Node(NodeId(3..))));
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(10));
+    nodes.iter().for_each(|node| world.crash(*node));
+    nodes.iter().for_each(|node| world.jump_wall_clock(*node, -240_000));
+    nodes.iter().for_each(|node| world.start(*node));
+    world.resume(absent);
+    for _ in 0..150 {
+        world.run_for(Duration::from_millis(100));
+        assert!(!world.status().healthy, "{}", world.status());
+    }
+    world.clear_filter();
+    assert_lag_ends(world);
+}
+
 #[test]
 fn on_a_quiet_lane_lag_is_the_age_of_the_one_missing_entry() {
     let mut world = watched(Shape::plain(2));

@@ -59,8 +59,10 @@ pub(crate) struct Log {
     prefetch: Prefetch,
     /// When this process committed each entry, by its steady clock.
     commit_times: EntryTimes,
-    /// The newest epoch that had an entry when this process first committed a record as a member.
-    joined_after: Option<Epoch>,
+    /// The last generation in which this process committed a record as a member.
+    member_in: Generation,
+    /// The newest epoch that had an entry when its unbroken run of such generations began.
+    joined_after: Epoch,
 }
 
 impl Log {
@@ -83,7 +85,8 @@ impl Log {
             recent,
             prefetch,
             commit_times: EntryTimes::default(),
-            joined_after: None,
+            member_in: Generation(0),
+            joined_after: Epoch(0),
         };
         if let Some(RecoveredLane { state, records, orphans, commit_seen, attachments }) = recovered {
             (log.commit_seen, log.orphans) = (commit_seen, orphans);
@@ -242,17 +245,22 @@ impl Log {
 
     /// As in [`sennit_wire::ReplicaReport`].
     pub fn untimed_through(&self, ctx: &NodeContext) -> Epoch {
-        self.joined_after.unwrap_or(ctx.tip(self.lane).newest_entry)
+        let tip = ctx.tip(self.lane);
+        if tip.position.generation == self.member_in { self.joined_after } else { tip.newest_entry }
     }
 
     fn time_commit(&mut self, ctx: &NodeContext, record: &StreamState) {
         self.commit_times.record(&StreamState { wall_ms: ctx.clocks.steady_ms, ..*record });
-        if self.joined_after.is_none()
+        let generation = record.position.generation;
+        if generation != self.member_in
             && let Some(placement) = ctx.map.placement(self.lane)
             && placement.includes(ctx.setup.me)
-            && placement.generation() <= record.position.generation
+            && placement.generation() <= generation
         {
-            self.joined_after = Some(record.newest_entry);
+            if generation.0 != self.member_in.0 + 1 {
+                self.joined_after = record.newest_entry;
+            }
+            self.member_in = generation;
         }
     }
 
