@@ -1,13 +1,14 @@
 """Entries that release 0.4.0 stored have no offsets, and no consumer skips them in silence. Nor are members of 0.5.0 forgotten."""
 
 import json
+import random
 import re
 import socket
 import struct
 import tarfile
 import time
 from base64 import b64encode
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,8 @@ from wire import Connection, one_topic, text
 
 OFFSET_COMMIT, HEARTBEAT, LEAVE_GROUP = 8, 12, 13
 UNKNOWN_SERVER_ERROR, ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS = -1, 22, 27
+# Neither `sennit dev` nor an outgoing connection takes one of these before its node has started.
+QUIET_PORTS = range(2000, 7000)
 RECORDING = Path(__file__).parents[1] / "stored/recordings/0.4.0.tar.xz"
 
 
@@ -26,7 +29,11 @@ def move_to_free_ports(folder):
     with ExitStack() as listeners:
 
         def free_address(_):
-            return f"127.0.0.1:{listeners.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
+            for port in random.sample(QUIET_PORTS, len(QUIET_PORTS)):
+                with suppress(OSError):
+                    listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+                    return f"127.0.0.1:{port}"
+            pytest.fail("no port is free")
 
         file, shape = folder / "cluster.toml", folder / "shape.toml"
         file.write_text(re.sub(r"127\.0\.0\.1:\d+", free_address, file.read_text()))
