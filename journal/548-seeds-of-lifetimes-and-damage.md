@@ -18,3 +18,17 @@ Reading the lanes' undo logs would be exact, but would share their mistakes.
 - The model first undid every change from beyond the cut. But a region hears of another's changes early, so it now demands that only of deletions (BUG-3790), and of the source's own changes.
 - It asked for every kept entry's offset, though one before the first offset need have none.
 - It took a bookmark's lowest place for how far a trim goes. After a raise, some shards are further on.
+
+## What they find
+
+Each fix was taken out in turn. Only a few seeds have been run, since a lifetime takes about 8 s.
+
+| Fix taken out | Seeds | Result |
+|---|---|---|
+| BUG-3091 | `lifetimes` 0 to 20 | **Not found** |
+| BUG-3092 | `lifetimes` 0 to 11 | Seed 11: a restored topic has lost an entry. |
+| BUG-3098, as in mutant 3098 | `damage` 0 to 149 | **Not found.** Before that bug's latest fix, nine of those failed with nothing taken out, such as 0, 20 and 34. That fix probably mends what the mutant breaks. |
+| BUG-3111 | `lifetimes` 0 to 18 | Seed 18: `was_committed` denies a committed number. |
+| BUG-3112 | `lifetimes` 0 | Seed 0: a new region denies a topic that exists. |
+
+CI runs the first 8 lifetimes, and the first 40 seeds of damage. No lifetime drains a region before it is retired, or restores while one is joining.

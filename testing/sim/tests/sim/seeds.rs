@@ -30,6 +30,12 @@ fn the_first_lifetimes_agree_with_the_model() {
 
 #[test]
 #[ignore = "long; .ci/run runs it"]
+fn the_first_seeds_of_damage_are_repaired() {
+    expect_clean(Family::Damage, 0..40);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
 fn seeds_that_once_failed_pass() {
     let words = include_str!("../../regressions.txt").lines().flat_map(|line| line.split('#').next());
     expect_clean(
