@@ -38,6 +38,7 @@
 //! | `restores` | A second world, whose state machines and group go through restores |
 //! | `lifetimes` | A family of seeds: restores, new regions and retirements, against a model |
 //! | `damage` | A family of seeds: a different byte goes bad on each replica |
+//! | `readers`, `turns` | A family of seeds: restless groups, state machines and readers in several regions |
 //! | `campaign` | Many seeds on many cores |
 //! | `traced` | The seeds that are known to be late, and why |
 
@@ -56,6 +57,7 @@ mod lifetimes;
 mod limits;
 mod liveness;
 mod policy;
+mod readers;
 mod refill;
 mod reshapes;
 mod restores;
@@ -65,6 +67,7 @@ mod shape;
 mod topics;
 mod traced;
 mod trims;
+mod turns;
 mod workload;
 mod world;
 

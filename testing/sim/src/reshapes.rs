@@ -8,7 +8,6 @@ mod restless;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
-use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -21,6 +20,7 @@ use sennit_wire::{Origin, TopicId};
 use crate::faults::{Fault, Faults};
 use crate::liveness::attend;
 use crate::rng::{RngExt, ms};
+use crate::turns::Turns;
 use crate::{Process, Shape, World};
 
 const LENGTH: Duration = ms(2500);
@@ -55,10 +55,7 @@ impl Note {
 
 #[derive(Default)]
 struct Books {
-    is_closed: bool,
-    /// The programs that wait for the next turn.
-    resting: Vec<Waker>,
-    turn: u64,
+    turns: Turns,
     acknowledged: BTreeSet<Note>,
     refused: BTreeSet<Note>,
     followed: BTreeMap<Origin, Vec<Note>>,
@@ -85,13 +82,8 @@ impl Program {
 
     /// Rests for some turns, and returns whether to go on.
     async fn rest(&mut self, most_turns: u64) -> bool {
-        let until = self.books.borrow().turn + self.random.u64(1..=most_turns);
-        std::future::poll_fn(|context| {
-            let mut books = self.books.borrow_mut();
-            books.resting.push(context.waker().clone());
-            if books.turn < until { Poll::Pending } else { Poll::Ready(!books.is_closed) }
-        })
-        .await
+        let turns = self.books.borrow().turns.clone();
+        turns.rest(self.random.u64(1..=most_turns)).await
     }
 
     fn acknowledge(&self, numbers: impl IntoIterator<Item = u32>) {
@@ -300,7 +292,7 @@ impl Reshapes {
         let tasks =
             Vec::from_iter(this.world.regions().into_iter().flat_map(|region| this.start_programs(region)));
         this.run_faults();
-        this.books.borrow_mut().is_closed = true;
+        this.books.borrow().turns.close();
         this.outwait(|_| {
             tasks.iter().position(|task| !task.is_ready()).map(|it| format!("program {it} is stuck"))
         });
@@ -378,7 +370,7 @@ impl Reshapes {
             }
             if world.now() >= turn_at {
                 turn_at = world.now() + ms(15);
-                self.books.borrow_mut().begin_turn();
+                self.books.borrow().turns.begin_next();
             }
         }
         faults.heal(world);
@@ -387,7 +379,7 @@ impl Reshapes {
     fn outwait(&mut self, obstacle: impl Fn(&mut World) -> Option<String>) {
         self.world.outwait(|world| {
             attend(world, &self.faults);
-            self.books.borrow_mut().begin_turn();
+            self.books.borrow().turns.begin_next();
             obstacle(world)
         });
     }
@@ -442,12 +434,5 @@ impl Reshapes {
         assert_in_order(&done.borrow(), "the group");
         self.world.finish();
         all.len() as u64
-    }
-}
-
-impl Books {
-    fn begin_turn(&mut self) {
-        self.turn += if self.is_closed { 100 } else { 1 };
-        self.resting.drain(..).for_each(Waker::wake);
     }
 }

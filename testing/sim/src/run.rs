@@ -24,7 +24,7 @@ use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
 use crate::workload::Workload;
-use crate::{Limits, MARKS, Shape, Transcript, Verdict, World, damage, lifetimes, liveness};
+use crate::{Limits, MARKS, Shape, Transcript, Verdict, World, damage, lifetimes, liveness, readers};
 
 /// How often the flow between regions is judged, and how many times more after the last heal.
 const LOOK_EVERY: Duration = ms(20);
@@ -67,6 +67,8 @@ pub enum Family {
     Lifetimes,
     /// A different byte goes bad on each replica.
     Damage,
+    /// Restless groups, state machines and readers, in several regions.
+    Readers,
 }
 
 pub fn run_seed(family: Family, seed: u64, trace: bool) -> Outcome {
@@ -75,6 +77,7 @@ pub fn run_seed(family: Family, seed: u64, trace: bool) -> Outcome {
     let panic = catch(|| match family {
         Family::Faults => simulate(seed, &mut choices, &mut tally, &mut delays),
         Family::Lifetimes => lifetimes::run(seed, &mut choices, &mut tally),
+        Family::Readers => readers::run(seed, &mut choices, &mut tally),
         Family::Damage => damage::run(seed, &mut choices, &mut tally),
     });
     let verdict = Verdict::of(seed, panic, &delays);

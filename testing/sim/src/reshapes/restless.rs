@@ -1,15 +1,13 @@
 //! Readers and members that resume, cancel, rewind and restart at random points, amid raises and trims.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::poll_fn;
-use std::pin::pin;
-use std::task::Poll;
 
 use sennit::{GroupMove, GroupOptions, NewEntry, ShardSet, Start, Topic, Until};
 use sennit_wire::Origin;
 
 use super::{Note, Program, Reshapes};
 use crate::rng::RngExt;
+use crate::turns::cancel_after;
 use crate::{Output, Process};
 
 /// The one that a reader names.
@@ -78,17 +76,12 @@ impl Reshapes {
 impl Program {
     /// None if it has dropped the call.
     async fn cancel_sometimes<T>(&mut self, call: impl Future<Output = T>) -> Option<T> {
-        let (mut call, mut patience) = (pin!(call), pin!(self.rest(12)));
-        poll_fn(|context| match call.as_mut().poll(context) {
-            Poll::Ready(output) => Poll::Ready(Some(output)),
-            Poll::Pending => patience.as_mut().poll(context).map(|_| None),
-        })
-        .await
+        cancel_after(call, self.rest(12)).await
     }
 
     /// It stops upsetting itself once the faults are over, so that it catches up.
     fn is_upset(&mut self, one_in: u32) -> bool {
-        !self.books.borrow().is_closed && self.random.u32(..one_in) == 0
+        !self.books.borrow().turns.is_closed() && self.random.u32(..one_in) == 0
     }
 
     async fn read_restlessly(mut self, set: ShardSet) {

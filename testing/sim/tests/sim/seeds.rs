@@ -36,6 +36,12 @@ fn the_first_seeds_of_damage_are_repaired() {
 
 #[test]
 #[ignore = "long; .ci/run runs it"]
+fn restless_programs_in_several_regions_skip_nothing() {
+    expect_clean(Family::Readers, 0..18);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
 fn seeds_that_once_failed_pass() {
     let words = include_str!("../../regressions.txt").lines().flat_map(|line| line.split('#').next());
     expect_clean(
