@@ -187,9 +187,9 @@ pub struct Catalog {
     pub shipped: EpochVector,
 }
 
-/// Whether the record is the first that some region lacks. A repaired or compacted extent ends before it, or else its
+/// Whether the record is the first that some region lacks. A repaired extent ends before it, or else its
 /// history would count as backlog.
-pub fn begins_backlog(shipped: &EpochVector, before: &StreamState, record: &Record) -> bool {
+fn begins_backlog(shipped: &EpochVector, before: &StreamState, record: &Record) -> bool {
     let epochs = before.clock.epoch()..record.stream_state().clock.epoch();
     epochs.contains(&shipped[record.header().stream.origin]) && epochs.start > Epoch(0)
 }

@@ -11,7 +11,6 @@ use std::{io, mem};
 use bytes::Bytes;
 use sennit_wire::{Index, Record, rebundle, split_at_closing};
 
-use crate::catalog::begins_backlog;
 use crate::disk::{is_full, read_or_zero};
 use crate::format::names::SegmentId;
 use crate::format::pack::{PackDirectory, PackWriter};
@@ -260,7 +259,6 @@ impl CompactionWriter {
                     && (extent.last.index() + 1, extent.held.end() + 1)
                         == (record.first_index(), *held.start())
                     && *held.start() == record.first_index()
-                    && !begins_backlog(self.sweep.shipped(), extent.last.stream_state(), &record)
                     && extent_bytes.is_none_or(|max| extent.bytes + bytes <= max)
                     && extent_ms.is_none_or(|max| extent.began_ms.abs_diff(wall_ms) <= max) =>
             {

@@ -52,10 +52,6 @@ impl DropRules {
     pub fn has_passed(&self, record: &Record) -> bool {
         self.cutoffs.get(&record.header().stream).is_some_and(|it| record.stream_state().clock <= it.default)
     }
-
-    pub fn shipped(&self) -> &EpochVector {
-        &self.shipped
-    }
 }
 
 impl Store {
