@@ -15,6 +15,8 @@ impl Peer {
         let (token, echoed_bytes) = match peer.hear::<Hello>().await.unwrap().caller {
             Caller::Client { token } => (token, 0),
             Caller::TestingClient { token, .. } => (token, PATH_TEST_BYTES),
+            // A client that happens to be between connections also asks where the nodes are.
+            Caller::Discovery { .. } => return Box::pin(Self::accept(listener, greeting)).await,
             caller => panic!("{caller:?} is no client"),
         };
         assert_eq!(token.as_deref(), Some("secret"));
