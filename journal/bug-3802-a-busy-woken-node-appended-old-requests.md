@@ -7,8 +7,8 @@ The broker woke, and appended their old ones last. That was a regression. With 8
 
 **Cause.** [A request is doubted](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) if it is read within a second of a stall's end. A connection could wait longer than that for its turn.
 
-**Fix.** A stall ends only once each connection that had work has run.
+**Fix.** A stall ends only once each connection that had work has run. A second independent test showed that a busy thread could still pass an old request to an idle one, so a connection now stays while it is in doubt.
 
 **Cost.** A busy node refuses changes for that much longer after a pause.
 
-**Test.** `a_stall_lasts_until_each_connection_has_had_its_turn`.
+**Test.** `a_stall_lasts_until_each_connection_has_had_its_turn`. The move has only a script, which shows it now and then.

@@ -215,7 +215,7 @@ async fn receive(
             Some(prefix) => prefix,
             None => timeout(IDLE_TIMEOUT, Prefix::read(&mut input)).await.context("it was idle")??,
         };
-        if may_move && matches!(prefix.key, ApiKey::Produce | ApiKey::Fetch) {
+        if may_move && matches!(prefix.key, ApiKey::Produce | ApiKey::Fetch) && caller.presence.may_move() {
             let destination = balancer.destination(&mut counted_in);
             if let Some(to) = destination {
                 return Ok(Move { to, prefix });

@@ -91,6 +91,11 @@ impl Presence {
         self.stalls.delayed_until(Instant::now()).is_some()
     }
 
+    /// Another thread would know nothing of this one's stall, or of the doubt that it left.
+    pub fn may_move(&self) -> bool {
+        !self.has_just_stalled() && self.state.lock().standing == Standing::Waiting
+    }
+
     pub fn is_turned_away(&self) -> bool {
         self.state.lock().standing == Standing::TurnedAway
     }
