@@ -24,7 +24,7 @@ A batch of over 2 MiB could also be renumbered from its middle. A broker now sho
 
 **A third fix.** A refusal no longer vouches for an answer that the broker took 3 s to give, until five more batches have been acknowledged. To close the connection in place of that answer would do the same, but would make producers without idempotence repeat their records.
 
-**The cost.** A producer stops where it would have stored a duplicate. The first batch of a later epoch is sent to its lane twice, beyond its first MiB. An epoch's first refusal takes a key and a round trip, and the next epoch a round trip on each connection.
+**The cost.** A producer stops where it would have stored a duplicate. Since the third fix, one that did receive a slow answer [stops too](bug-3201-a-resent-record-stopped-its-producer.md), if a refusal and an equal record follow. An independent test showed that with default timeouts and one answer that took 4 s. The first batch of a later epoch is sent to its lane twice, beyond its first MiB. An epoch's first refusal takes a key and a round trip, and the next epoch a round trip on each connection.
 
 **Why the rest is left.** On the wire it equals BUG-3201: a record, its answer, a refusal, and the same record under a new epoch. Nothing tells a broker whether librdkafka took that answer. So it must either store both or stop both, and the second would stop producers with default settings and no fault.
 

@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** If any record times out in librdkafka's queue, its idempotent producer can be stopped by a record that equals one just acknowledged, timestamp included. A stream of equal records does that. Nothing acknowledged is lost.
+**What happens.** If any record times out in librdkafka's queue, its idempotent producer can be stopped by a record that equals one just acknowledged, timestamp included. A stream of equal records does that. The same can follow a refused record, within five batches of an answer that took over 3 s. Nothing acknowledged is lost.
 
 **How to avoid it.** Put an id in each record, or make a new producer after a fatal error.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The search went on from the stamp in the reader's error, but could not find that stamp's offset beside the lost record. Nor does the offset just before that record have a bookmark.
 
-**Fix.** The search bisects for the next offset that can be read. A commit beside lost records keeps the group's last bookmark, so another region repeats records and skips none.
+**Fix.** The search steps to the next offset that can be read. A commit beside lost records keeps the group's last bookmark, so another region repeats records and skips none.
 
 **Cost.** A time whose answer is the first record after the loss still fails, since a lost one may be the answer.
 

@@ -172,19 +172,18 @@ impl Search<'_> {
     /// before that may need the lost record.
     async fn pass_damage(&self, from: u64, damage: ReadError) -> Result<Scan, ReadError> {
         let end = self.session.end_offset(self.source.sets()).await?;
-        let (mut untried, mut intact) = (from, end);
-        while untried < intact {
-            let offset = (2 * untried - from).min(untried.midpoint(intact));
+        // Every offset is tried, since whole records may lie between lost ones.
+        for offset in from..end {
             match async { self.open(offset).await?.reader.next().await.transpose() }.await {
-                Ok(_) => intact = offset,
-                Err(ReadError::Damaged { .. }) => untried = offset + 1,
+                Ok(_) => {
+                    let damage = (offset > from).then_some(damage);
+                    return Ok(Scan { damage, ..self.open(offset).await? });
+                }
+                Err(ReadError::Damaged { .. }) => self.records_read.fetch_add(1, Ordering::Relaxed),
                 Err(error) => return Err(error),
-            }
+            };
         }
-        if intact == end {
-            return Err(damage);
-        }
-        Ok(Scan { damage: (intact > from).then_some(damage), ..self.open(intact).await? })
+        Err(damage)
     }
 
     async fn next(&self, scan: &mut Scan) -> Result<Option<Numbered>, ReadError> {
