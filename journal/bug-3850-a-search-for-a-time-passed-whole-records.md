@@ -10,6 +10,6 @@ It was in no release.
 
 **Fix.** It tries every offset in turn.
 
-**Cost.** Each search that crosses a loss makes a read for every lost offset, so a large loss makes it slow. That was not measured.
+**Cost.** Each search that crosses a loss makes a read for every lost offset, and other searches of the partition wait their turn. Nine searches that crossed about 100 lost offsets in all took 6 s on busy cores. So a search across hundreds may outlast a client's timeout.
 
 **Test.** `upgrades/a_search_for_a_time_passes_whole_records.py`, in `testing/reproductions`.
