@@ -4,22 +4,24 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with much less free space than the others, or one whose disks are nearly full of topics that `retain_bytes` cannot free. With no retention, it also happens if nodes restart or links return briefly in the split.
+**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with no retention, one with much less free space than the others, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
 
 **How to avoid it.** Set a retention, however long. Give the regions about the same free space, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
 
 **How it showed.** An independent test of full disks suspected it, and the simulator showed it. A review had noted that regions with no retention can fill up in a split, and then need larger disks.
 
-**The cause.** A region's [share](23-room-for-the-others.md) was of the whole disk, though older entries may take most of that. Without retention there was no share, though a trim too frees only what every region has admitted.
+**The cause.** A region's [share](23-room-for-the-others.md) was of the whole disk, though older entries may take most of that. Without retention there is no share, though a trim too frees only what every region has admitted.
 
-**The fix.** A backlog may also take only `1 / (regions + 1)` of the room that older entries leave, with or without retention. Those that `retain_bytes` would drop count as room. With a bucket, all do.
+**The fix.** With retention set, a backlog may also take only `1 / (regions + 1)` of the room that older entries leave. Those that `retain_bytes` would drop count as room. With a bucket, all do.
 
 The second limit applies only in a split, or once over a segment is held back. Otherwise a healthy disk would never quite fill, and it is filling that moves lanes away.
 
-**The cost.** A split refuses appends sooner on a disk that is mostly full. With no retention and three regions, it lasts for a quarter of the free space, and not all of it.
+**The cost.** A split refuses appends sooner on a disk that is mostly full.
 
 **What is left.** Regions do not tell each other their free space, and a node does not know which of its newest entries a topic will keep. `open_bug_backlogs_fit_in_a_region_with_less_room_than_the_others` shows the first.
 
-With no retention, the backlog is counted only since the node started, or last reached every region. An independent test of the fix filled both regions by restarting them (`a_restart_in_a_split_renews_the_share.py`). The stored baseline that retention uses should serve here too, but has not been tried.
+A region with no retention has no share, as in 0.5.0: `open_bug_backlogs_fit_in_regions_with_no_retention`.
+
+**Tried and undone.** The second limit at first applied with no retention too. There it counted the backlog only since the node started, or last reached every region, and an independent test filled both regions by restarting them (`a_restart_in_a_split_renews_the_share.py`). It also [refused appends after a repair](bug-3746-a-repair-in-a-split-refused-appends.md), on disks with room. The stored baseline that retention uses might serve here too, but has not been tried.
 
 **The test.** `backlogs_fit_beside_the_entries_that_stay`. Mutant 3741.

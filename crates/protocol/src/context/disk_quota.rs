@@ -1,10 +1,10 @@
 //! Keeping room for the other regions' entries while they cannot be had.
 //!
-//! Retention and trims free nothing that some region has yet to admit, and a region admits only what it has
+//! Retention frees nothing that some region has yet to admit, and a region admits only what it has
 //! room to copy. Regions that filled their disks in a split would wait for each other for ever, so
 //! each takes no append that would carry it beyond its share: of the disk, and of the room that older entries leave.
 //!
-//! See journal/23.
+//! A region with no retention has no share (BUG-3741). See journal/23.
 
 use sennit_storage::Store;
 
@@ -36,10 +36,9 @@ impl DiskQuota {
             self.given_before_split = store.given_bytes();
         }
         // With a bucket, older entries give way.
-        if living_regions > 1
+        if let Some(held_bytes) = held_bytes
             && !store.options().has_bucket
-            && let backlog_bytes @ 1.. =
-                self.backlog_bytes(store, held_bytes.map_or(0, |held| held - self.baseline.min_bytes))
+            && let backlog_bytes @ 1.. = self.backlog_bytes(store, held_bytes - self.baseline.min_bytes)
         {
             // So they do to `retain_bytes`.
             let reusable_bytes = backlog_bytes.max(store.options().retain_bytes.unwrap_or(0));
