@@ -471,15 +471,30 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3720](bug-3720-a-rival-with-other-topics-was-ignored.md) | high | fixed | A rival with other topics lost its start, and repeated work in silence |
 | [3721](bug-3721-a-former-home-was-given-anothers-work.md) | critical | fixed | A group in every region gave one region's work to another |
 | [3722](bug-3722-the-start-of-an-unsettled-proposal-was-dropped.md) | high | fixed | The start of an unsettled proposal was dropped |
+| [3723](bug-3723-a-move-to-every-region-dropped-a-start.md) | critical | fixed | A move to every region dropped a rival's earlier start |
+| [3724](bug-3724-many-places-lock-regions-out-of-a-group.md) | low | **open** | With thousands of places, a group in every region admits only one |
 | [3740](bug-3740-retention-passed-an-open-slot.md) | critical | fixed | `retain_bytes` passed an atomic entry that had yet to be stored |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | **open** | Older entries left no room for a heal |
 | [3742](bug-3742-repaired-history-counted-as-backlog.md) | high | fixed | In a split, repaired history counted as backlog |
+| [3743](bug-3743-a-live-group-expires-at-a-heal.md) | high | **open** | A group with a live member loses its places at a heal |
+| [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | **open** | A full region gives a Kafka group nothing |
 | [3745](bug-3745-unreadable-entries-pushed-out-the-log.md) | critical | fixed | Remote entries that nobody could read pushed out the log |
+| [3746](bug-3746-a-repair-in-a-split-refused-appends.md) | medium | fixed | With no retention, a repair in a split refused appends |
 | [3760](bug-3760-a-first-map-opened-a-lane-on-empty-disks.md) | medium | fixed | A region's first map opened a lane on empty disks |
-| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | fixed | Questions between two regions' heads had no relay |
+| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | **open** | Questions between two regions' heads had no relay |
 | [3762](bug-3762-the-checker-blamed-a-split-for-an-idle-reader.md) | low | fixed | The checker blamed a split for a reader that was not being asked |
+| [3780](bug-3780-was-committed-affirmed-lost-numbers.md) | critical | fixed | After an overrule, `was_committed` said yes of lost numbers |
+| [3781](bug-3781-clients-were-not-told-of-an-overrule.md) | critical | fixed | Clients that had seen an overruled lane's lost entries were not told |
+| [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | **open** | Kafka consumers skip new records after an overrule |
+| [3783](bug-3783-an-overrule-undid-a-raise.md) | critical | fixed | An overrule of the epoch lane undid a raise |
+| [3784](bug-3784-a-fenced-writer-appended-after-an-overrule.md) | critical | fixed | A fenced writer appended again after an overrule |
+| [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | **open** | An accepted loss ended unrelated Kafka groups and state machines |
+| [3786](bug-3786-a-restore-moved-offsets.md) | critical | fixed | A restore moved the offsets of entries before trimmed ones |
+| [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | **open** | Beside a retired region, an overruled lane never serves |
+| [3790](bug-3790-a-deletion-overtook-the-copy.md) | critical | fixed | A deletion overtook the entries before it |
 | [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | fixed | One token's connections held a gateway's thread for seconds |
 | [3801](bug-3801-a-batch-was-decompressed-before-its-grant-was-checked.md) | medium | fixed | A batch was decompressed before its grant was checked |
+| [3802](bug-3802-a-busy-woken-node-appended-old-requests.md) | critical | fixed | A woken node that was busy appended old requests |
 | [3811](bug-3811-a-group-from-a-joined-bookmark-skipped-atomic-entries.md) | high | fixed | A group from a joined bookmark skipped atomic entries |
 | [3812](bug-3812-a-plan-with-many-places-was-ignored.md) | high | fixed | With over 1,024 places, a reset did nothing and a join never ended |
 | [3813](bug-3813-a-trim-ignored-a-kafka-group-that-was-granted-by-shards.md) | high | fixed | A trim ignored a Kafka group whose token named shards |
@@ -488,6 +503,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | **open** | HTTP gives a bookmark that is too long for a request |
 | [3817](bug-3817-a-join-did-not-wait-for-its-bookmarks-topic.md) | low | fixed | A join did not wait for its bookmark's topic |
 | [3818](bug-3818-http-refused-a-grant-by-shards.md) | low | fixed | HTTP refused a grant that named each shard of a topic |
+| [3830](bug-3830-intact-offsets-before-a-loss-were-called-damaged.md) | high | fixed | Intact offsets before a loss were called damaged |
+| [3850](bug-3850-a-search-for-a-time-passed-whole-records.md) | medium | fixed | A search for a time passed whole records between two lost batches |
+| [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | **open** | A new region joins without a retired region's entries |
+| [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | **open** | After a trim, one cut link keeps a new region from joining |
 
 <!-- end -->
 

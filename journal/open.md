@@ -114,8 +114,17 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | Some one-way cuts took too long to get round |
 | [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | The upgrade from 0.5.0 forgot Kafka groups' members |
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
+| [3724](bug-3724-many-places-lock-regions-out-of-a-group.md) | low | With thousands of places, a group in every region admits only one |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
+| [3743](bug-3743-a-live-group-expires-at-a-heal.md) | high | A group with a live member loses its places at a heal |
+| [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | A full region gives a Kafka group nothing |
+| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | Questions between two regions' heads had no relay |
+| [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | Kafka consumers skip new records after an overrule |
+| [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | An accepted loss ended unrelated Kafka groups and state machines |
+| [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | Beside a retired region, an overruled lane never serves |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
+| [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | A new region joins without a retired region's entries |
+| [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | After a trim, one cut link keeps a new region from joining |
 
 <!-- end -->
 
