@@ -51,7 +51,7 @@ fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
         (run_of_one_entry(Shard(1), 1), Refusal::Malformed),
         (Append { body: Body::Batch(vec![0, 9, 1].into()), ..batch(0, 0) }, Refusal::Malformed),
         (Append { confirmed: 1, ..batch(0, 0) }, Refusal::Malformed),
-        (Append { id: named, ..batch(0, 0) }, Refusal::Malformed),
+        (Append { id: named, ..batch(0, 0) }, Refusal::Interrupted),
         (batch(0, WRITER_WINDOW + 1), Refusal::Malformed),
         (Append { id: AppendId { sequence: Sequence::Atomics, ..named }, ..batch(0, 0) }, Refusal::Malformed),
         (spread(&[], None, 1), Refusal::BadShardList),
