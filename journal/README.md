@@ -331,6 +331,7 @@ Older entries use earlier words:
 | 531 | [The second fixes after 0.5.0](531-the-second-fixes-after-0.5.0.md) | A measurement |
 | 548 | [Seeds that restore, add and retire regions, and seeds that damage each replica](548-seeds-of-lifetimes-and-damage.md) | In use |
 | 532 | [The promises on c9b71d10](532-the-promises-on-c9b71d10.md) | A measurement |
+| 533 | [The third fixes after 0.5.0](533-the-third-fixes-after-0.5.0.md) | A measurement |
 | 534 | [The promises on c2456e7c](534-the-promises-on-c2456e7c.md) | A measurement |
 | 550 | [Every request at its largest](550-every-request-at-its-largest.md) | A measurement |
 | 560 | [Restless programs in several regions](560-restless-programs-in-several-regions.md) | A measurement |

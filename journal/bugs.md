@@ -507,6 +507,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3850](bug-3850-a-search-for-a-time-passed-whole-records.md) | medium | fixed | A search for a time passed whole records between two lost batches |
 | [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | **open** | A new region joins without a retired region's entries |
 | [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | **open** | After a trim, one cut link keeps a new region from joining |
+| [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | **open** | A full region does not obey another region's deletion |
 
 <!-- end -->
 

@@ -5,22 +5,23 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.5.0
 
-Journal [530](530-the-first-fixes-after-0.5.0.md) and [531](531-the-second-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
+Journal [530](530-the-first-fixes-after-0.5.0.md), [531](531-the-second-fixes-after-0.5.0.md) and [533](533-the-third-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3547, 3612, 3155, 3611, 3622, 3098, 3601, 3600, 3057, 3080 and 3304. **What is left of BUG-3611 and 3201 are regressions.** The stricter `expiries.py` failed its one run, and BUG-3155's second fix did not cure its script. Journal 531 has untried remedies for four of the bugs.
-2. **Outages:** BUG-3588, 3587, 3306, 3346, 3158, 3633, 3006, 3619, 340, 361 and 1845. BUG-384 and 386 are untouched.
+1. **Losses and wrong answers with a fix left to try:** BUG-3785, 3743, 3851, 3782, 3155, 3622, 3098, 3304, 3057 and 3080. **What is left of BUG-3785 comes from its fix.** The strict `expiries.py` still fails in a split. Journal 533 has untried remedies for three of the bugs.
+2. **Outages:** BUG-3787, 3741, 3852, 3853, 3201, 3306, 3346, 3158, 3633, 3761, 3588, 3006, 3744, 3724, 3816, 340 and 361. **BUG-3852 and 3201 are regressions.** BUG-384 and 386 are untouched.
 3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
-4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.
+4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0. The named test of 104 still passes with its bug.
 
-Not built: random seeds that compare restores and new regions with a model, or that start groups in several regions, and a sweep of the largest requests.
+The seeds of lifetimes and of damage do not find BUG-3091 or 3098 with their fixes taken out (journal 548). No sweep floods all three ports at once ([550](550-every-request-at-its-largest.md#what-it-leaves)).
 
 Not checked:
 
-- **Seed 95000741 fails on 08716b1b, and may be a loss.** The horizon by size passed an atomic entry whose slot was still open. Its topic's retention then changed, the copy was committed, and the earlier horizon seems to have taken it. Whether that change had been acknowledged is not known.
-- **Six of 1,005 scripts fail under `SENNIT_SIM_SALT=1311`, and are not traced.** Take `a_map_from_before_the_first_record_does_not_found_the_region_again` first, since it checks safety. The others are BUG-3306's two, `replays_take_what_appends_leave_of_a_link`, `a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`, and seed 25150908 among those that once failed.
-- The node in `fairness.rs` is no longer a broker, since its sweep took one of the 400 connections after 10 s. Nobody else has checked that change.
-- Seeds 95000894 and 95002222 fail there too, and are not traced. In each, a reader had no answer for 0.7 or 1.5 s in a split, beside a weak node. Nor is 95004572, in which a disk stays full. The other 4,996 seeds from 95000000 passed.
-- No independent test has run the last fixes of BUG-3053, 3098, 3151, 3155, 3616, 3620, 3622 and 3635, or any of 2780, 3349, 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614, and the second ones of 3155 and 3635, were never seen to fail.
+- New seeds have yet to run on the latest fixes.
+- **`replays_take_what_appends_leave_of_a_link` is near its limit, and any change of timing can fail it.** It and two other scripts are late under some salts (journal 576).
+- In `test_history.py`, DeleteRecords once timed out on overloaded cores. BUG-3082's script fails under load, and one of five set-ups of BUG-3746's found no node up. None is traced.
+- Seed 95004572, in which a disk stays full, is not traced. Nor are heals of 1.1 to 1.8 s on busy cores. Refused appends may count towards `retain_bytes`.
+- No independent test has run the fixes of BUG-3702, 3703, 3723, 3740, 3746, 3801 or 3850, or the last ones of 3600, 3601, 3742, 3802 and 3815. The tests of 3762, 3785 and the last parts of 3600, 3601, 3700, 3780 and 3802 were never seen to fail. Nor were those of parts of 3094, 3138, 3520 and 3544.
+- Nor has any run the earlier follow-ups of BUG-3053, 3098, 3151, 3155, 3616, 3620, 3622 and 3635, or any of 2780, 3349, 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614, and the second ones of 3155 and 3635, were never seen to fail.
 - Not traced: at a round trip of 1.5 s, a backlog of 22 MB took 18 s to cross, and once over 38. Twelve starved nodes got no links between regions in 60 s. A new region whose nodes were killed as it copied had not caught up in 100 s.
 - No independent test has run the last fixes of BUG-3028, 3075, 3079, 3091, 3410 and 3411. Those of 3024, 3025, 3059, 3063, 3077, 3081 to 3084, 3093, 3096, 3115, 3136, 3347 and 3348 were only read, or had only their own scripts.
 - The tests of the first fixes of groups and restores failed with twenty planted bugs at once, and not one by one. Those of BUG-2605, 3004, 3031, 3044, 3114, 3136, 3142, 3341, 3342, 3344 and 3345 were never seen to fail.
@@ -29,17 +30,18 @@ Not checked:
 
 These gaps in the fixes have no test:
 
-- A caller that gives up within 3 s, and whose hang-up is lost, can still have its append land late (BUG-3053). Five abandoned HTTP entries once did.
+- A caller that is not idempotent, gives up within 3 s, and whose hang-up is lost, can still have its append land late (BUG-3053). Five abandoned HTTP entries once did.
 - A native append that names a shard may carry any key. Producers learn of a raise only at their next refresh.
-- A record before one that retention erased may have no Kafka offset (BUG-3074). A subscription holds back trims only if its token names the whole topic (BUG-3151).
-- BUG-3324's fix knows Streams only by the names that it gives its consumers and topics. A new region that is cut off before it has caught up may take a Streams group, and overrule its state.
-- The search for a time has not been timed on a bucket, nor tested on damaged records (BUG-3159).
+- A record before one that retention by size erased may have no Kafka offset (BUG-3074).
+- BUG-3324's fix knows Streams only by the names that it gives its consumers and topics.
+- The search for a time has not been timed on a bucket. Past hundreds of lost records it may time out (BUG-3850).
 - A new region takes a third region's trim that drops admissions and no entry (T10). It does not fetch what a living origin's retention dropped from a third region that keeps it.
-- A restore does not put back a trim's hold that ended after its point. In a long heal it can keep a deletion without the entries before it. A kill just before an upgrade may hide the warning about old backups.
+- In a long heal, a shorter retention applies before the entries that preceded it have come (BUG-3790). A kill just before an upgrade may hide the warning about old backups.
 - A prefix of a bucket that alone answers 503 or 403 may be called lost.
-- Repeating a dropped HTTP commit after its results' topic is raised may get 400. Rival creations of a group with different topics may repeat work unreported.
+- Seen once each: an HTTP member got 503 for 3 s after its token was restored. An entry at the size limit got 413 when it was imported again. A user's header `sennit.update` is hidden from reads.
+- A hard-linked context is not shared, and a replaced one loses its owner. `admin found` can say that it waits for a region which is retired.
 - After an overrule, a guard may pass over an atomic entry that survives on another shard. A restarted node may hide that a remote stream is wholly trimmed.
-- `send_to_remote_head` has no relay. Simulated clients open no tunnels.
+- Simulated clients open no tunnels.
 - After a stall of 13 s, librdkafka's members took 12 s to rejoin, where 0.5.0 took 5.
 - On 0.5.0, one idempotent Java producer with `delivery.timeout.ms=4000` had a record out of order, and an audit ended with two Kafka groups 60,000 records short. That was probably BUG-2780, but a skip was not ruled out.
 
@@ -125,6 +127,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 | [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | A new region joins without a retired region's entries |
 | [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | After a trim, one cut link keeps a new region from joining |
+| [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
 
 <!-- end -->
 
