@@ -44,6 +44,21 @@ Their readings of the arguments that no fix exists:
 | 3622 | No exact answer exists, but the oldest offset would turn the skip into a repeat. A failed lookup should be asked again. |
 | 3633 | It holds for topics, and says nothing of writers' numbers or deleted names. |
 
+## New seeds
+
+These ran from 96000000, with all the fixes. Three of 5,000 usual seeds failed, as did 12 of 120 of `lifetimes`, one of 120 of `readers`, and none of 200 of `damage`.
+The causes are from traces and reading. No remedy has been tried.
+
+| Seeds | Cause |
+|---|---|
+| Ten of `lifetimes` | BUG-3860 |
+| `readers` 96000070 | BUG-3861 |
+| `lifetimes` 96000058 | The test's. After a restore, its own probe made another region the owner of a writer's name. |
+| `lifetimes` 96000091 | The test's. A retention travels ahead of the log, so it must be matched apart from a topic's other fields. |
+| 96000026 | Nothing is lost. `reshapes.rs` waits a fixed 2 s, and a heal took longer: after two leaps of a clock, the pacer saw a queue of 2.9 s that was not there. |
+| 96000450 | Admissions waited 3 s for room, with a failing bucket and full disks. BUG-2321's fix does that, and the checker does not excuse it. |
+| 96001339 | A region kept getting records whose loss it had accepted, and did not mend them in 17 s. `has_no_more` in `refill.rs` is suspected. |
+
 ## What the fixes cost
 
 8e52cd6e and 4b1412e2 ran in turn on a 32-core VM, as in [530](530-the-first-fixes-after-0.5.0.md#what-the-fixes-cost), with seed 1635. No scene had a violation. Kafka's records were not checked.

@@ -508,6 +508,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | **open** | A new region joins without a retired region's entries |
 | [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | **open** | After a trim, one cut link keeps a new region from joining |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | **open** | A full region does not obey another region's deletion |
+| [3860](bug-3860-a-region-added-after-a-restore-never-joins.md) | high | **open** | A region that is added after a restore may never join |
+| [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | **open** | A join succeeds though its start is then dropped |
 
 <!-- end -->
 

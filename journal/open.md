@@ -7,8 +7,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 Journal [530](530-the-first-fixes-after-0.5.0.md), [531](531-the-second-fixes-after-0.5.0.md) and [533](533-the-third-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3785, 3743, 3851, 3782, 3155, 3622, 3098, 3304, 3057 and 3080. **What is left of BUG-3785 comes from its fix.** The strict `expiries.py` still fails in a split. Journal 533 has untried remedies for three of the bugs.
-2. **Outages:** BUG-3787, 3741, 3852, 3853, 3201, 3306, 3346, 3158, 3633, 3761, 3588, 3006, 3744, 3724, 3816, 340 and 361. **BUG-3852 and 3201 are regressions.** BUG-384 and 386 are untouched.
+1. **Losses and wrong answers with a fix left to try:** BUG-3785, 3861, 3743, 3851, 3782, 3155, 3622, 3098, 3304, 3057 and 3080. **What is left of BUG-3785 comes from its fix.** The strict `expiries.py` still fails in a split. Journal 533 has untried remedies for three of the bugs.
+2. **Outages:** BUG-3860, 3787, 3741, 3852, 3853, 3201, 3306, 3346, 3158, 3633, 3761, 3588, 3006, 3744, 3724, 3816, 340 and 361. **BUG-3852 and 3201 are regressions.** BUG-384 and 386 are untouched.
 3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
 4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0. The named test of 104 still passes with its bug.
 
@@ -16,7 +16,7 @@ The seeds of lifetimes and of damage do not find BUG-3091 or 3098 with their fix
 
 Not checked:
 
-- New seeds have yet to run on the latest fixes.
+- **Five failed seeds have causes, but no fix or script** ([533](533-the-third-fixes-after-0.5.0.md#new-seeds)). Take 96001339 first, since it may be a repair that stalls.
 - **`replays_take_what_appends_leave_of_a_link` is near its limit, and any change of timing can fail it.** It and two other scripts are late under some salts (journal 576).
 - In `test_history.py`, DeleteRecords once timed out on overloaded cores. BUG-3082's script fails under load, and one of five set-ups of BUG-3746's found no node up. None is traced.
 - Seed 95004572, in which a disk stays full, is not traced. Nor are heals of 1.1 to 1.8 s on busy cores. Refused appends may count towards `retain_bytes`.
@@ -128,6 +128,8 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | A new region joins without a retired region's entries |
 | [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | After a trim, one cut link keeps a new region from joining |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
+| [3860](bug-3860-a-region-added-after-a-restore-never-joins.md) | high | A region that is added after a restore may never join |
+| [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | A join succeeds though its start is then dropped |
 
 <!-- end -->
 
