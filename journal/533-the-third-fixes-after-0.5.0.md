@@ -19,7 +19,7 @@ Four more tests, on real processes, made 15 finds. Six were regressions:
 
 | Bug | What the fix broke | Now |
 |---|---|---|
-| 3802 | Tokens' turns let a woken broker append old records, in two ways. | Fixed |
+| 3802 | Tokens' turns let a woken broker append old records, in two ways. | Kafka's turns are undone. |
 | 3850 | A search for a time passed whole records between two losses. | Fixed |
 | 3746 | A split's share refused appends in a region with no retention. | That part of BUG-3741's fix is undone. |
 | 3852 | One cut link keeps a new region from serving topics. | Open. The fix stays, since it ended a wrong answer. |

@@ -12,7 +12,7 @@ Three nodes and the script shared two cores. So the waits are longer than a real
 | Native | c2456e7c | 747 MiB | 1.0 s |
 | HTTP | c2456e7c | 1,359 MiB | 3.2 s |
 | Kafka: Produce, Fetch and ListOffsets | c2456e7c | 1,690 MiB | 4.9 s |
-| Kafka: the rest | With BUG-3800's fix | 996 MiB | 4.3 s |
+| Kafka: the rest | With BUG-3800's fix, which was later undone for Kafka | 996 MiB | 4.3 s |
 
 No node died, and no append failed. The waits showed two bugs, [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) and 3801.
 The first one's fix cut the waits beside `/v1/append`'s long queries from between 1.1 and 3.2 s to at most 0.8.

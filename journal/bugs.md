@@ -492,7 +492,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3786](bug-3786-a-restore-moved-offsets.md) | critical | fixed | A restore moved the offsets of entries before trimmed ones |
 | [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | **open** | Beside a retired region, an overruled lane never serves |
 | [3790](bug-3790-a-deletion-overtook-the-copy.md) | critical | fixed | A deletion overtook the entries before it |
-| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | fixed | One token's connections held a gateway's thread for seconds |
+| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | **open** | One token's connections held a gateway's thread for seconds |
 | [3801](bug-3801-a-batch-was-decompressed-before-its-grant-was-checked.md) | medium | fixed | A batch was decompressed before its grant was checked |
 | [3802](bug-3802-a-busy-woken-node-appended-old-requests.md) | critical | fixed | A woken node that was busy appended old requests |
 | [3811](bug-3811-a-group-from-a-joined-bookmark-skipped-atomic-entries.md) | high | fixed | A group from a joined bookmark skipped atomic entries |

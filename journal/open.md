@@ -16,6 +16,9 @@ The seeds of lifetimes and of damage do not find BUG-3091 or 3098 with their fix
 
 Not checked:
 
+- **Five of 1,024 scripts fail under `SENNIT_SIM_SALT=1732`, and one may be a skip.** In `a_group_that_two_regions_create_from_the_end_skips_and_repeats_nothing_since_the_earlier_start`, two orders had no payment, and one had two. That is not traced.
+  The hovering member and `a_backlog_takes_half_of_a_slow_disk` miss their limits, and two scripts of `oldest` miss their cases.
+- BUG-3802's script for moved connections has not run on busy cores since Kafka's turns were undone.
 - **Five failed seeds have causes, but no fix or script** ([533](533-the-third-fixes-after-0.5.0.md#new-seeds)). Take 96001339 first, since it may be a repair that stalls.
 - **`replays_take_what_appends_leave_of_a_link` is near its limit, and any change of timing can fail it.** It and two other scripts are late under some salts (journal 576).
 - In `test_history.py`, DeleteRecords once timed out on overloaded cores. BUG-3082's script fails under load, and one of five set-ups of BUG-3746's found no node up. None is traced.
@@ -124,6 +127,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | Kafka consumers skip new records after an overrule |
 | [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | An accepted loss ended unrelated Kafka groups and state machines |
 | [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | Beside a retired region, an overruled lane never serves |
+| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | One token's connections held a gateway's thread for seconds |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 | [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | A new region joins without a retired region's entries |
 | [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | After a trim, one cut link keeps a new region from joining |

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::FutureExt;
 use futures::future::{Abortable, Pending, abortable, pending, ready, try_join3};
 use kafka_protocol::messages::ApiKey;
-use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls, take_turns};
+use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -159,7 +159,6 @@ impl Connection {
             begin_requests(&caller, Fetcher::new(thread.readers.clone()), waiting, begun),
             send_answers(&in_flight, output, due),
         );
-        let stages = take_turns(|| Some(caller.holder.principal), stages);
         tokio::select! {
             biased;
             _ = &mut self.eviction => bail!("another token needed its share"),
