@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Each live Kafka group rebalances once, about 17 s after the upgrade from 0.5.0. On a partition that has records from before the upgrade and no commit, a consumer with `auto.offset.reset=latest` skips what is sent while it waits for that.
+**What happens.** Each live Kafka group rebalances once, about 17 s after the upgrade from 0.5.0. That matters with `auto.offset.reset=latest`, on a partition that has older records and no commit. A group with any other commit then gets those records, though they precede its start. A group with none skips what is sent during the rebalance, as does any if the oldest record is lost or predates 0.5.0.
 
 **How to avoid it.** Give every partition a commit before the upgrade.
 
@@ -20,10 +20,22 @@ It also showed that a join stopped the adopted members for the rest of the wait.
 
 **A third fix** covers a partition with no commit whose records are all newer than 0.5.0's last word of the members. Under either `auto.offset.reset` they are due all of those. So until their second rebalance, `OffsetFetch` gives its oldest offset.
 
+**A fourth fix** gives the oldest offset whatever the records' age, if the group has any commit. An independent reading proposed it, since records that come unasked are better than a silent skip.
+A lookup that failed or took 2 s also answered "no commit". Now the client is told to ask again.
+
+| Who gets the oldest offset of a partition with older records | Of 60 new records, skipped | Of 60 older ones, delivered |
+|---|--:|--:|
+| Nobody, as before | 2 | 0 |
+| Every group | 0 | 10, and all 60 to a group that never commits |
+| A group that commits, if the partition also has a newer record by then | 2 | 0 |
+| **A group that commits** | 0 | NN |
+
+Each row is one run of the script with `history`. The third probably fails because a consumer that is told of no commit takes a while to ask for the end.
+
 **Why the rest is left.** If a partition has older records too, a consumer that began at the end must resume among them, and one that began at the start and has yet to commit must resume before them.
 0.5.0 stored neither its place nor its policy, and no request of a group carries them. To answer with the first skips records for the second kind, and to answer with the second gives the first kind history that it did not ask for.
 Without a rebalance, the partitions of a member that died during the upgrade would never be read.
 
-**Cost.** A consumer that joins such a group just after the upgrade waits up to 17 s. As at any rebalance, a consumer that still has no commit then follows its `auto.offset.reset`.
+**Cost.** A consumer that joins such a group just after the upgrade waits up to 17 s. Until its next rebalance, a member's `OffsetFetch` waits for a lane or a bucket that is down, if it names a partition there with no commit.
 
-**Test.** `test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation`.
+**Test.** `test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation`, which was seen to skip a record without the fourth fix. What is left has a script in [testing/reproductions](../testing/reproductions/list.txt), which is expected to fail.

@@ -18,8 +18,8 @@ from conftest import running
 from members import Member, commit, describe, poll_until, send
 from wire import Connection, one_topic, text
 
-OFFSET_COMMIT, HEARTBEAT, LEAVE_GROUP = 8, 12, 13
-UNKNOWN_SERVER_ERROR, ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS = -1, 22, 27
+OFFSET_COMMIT, OFFSET_FETCH, HEARTBEAT, LEAVE_GROUP = 8, 9, 12, 13
+UNKNOWN_SERVER_ERROR, COORDINATOR_LOAD_IN_PROGRESS, ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS = -1, 14, 22, 27
 # Neither `sennit dev` nor an outgoing connection takes one of these before its node has started.
 QUIET_PORTS = range(2000, 7000)
 RECORDING = Path(__file__).parents[1] / "stored/recordings/0.4.0.tar.xz"
@@ -83,8 +83,9 @@ def record_of_members(group):
 def test_members_that_joined_under_the_last_release_keep_their_group_and_their_generation(own_cluster):
     """BUG-3622."""
     cluster = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms")
-    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(2)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(3)
     commit(east, "other", topic, {0: 0})
+    send(east, topic, [2], 3)
     line = json.dumps({"data_base64": b64encode(record_of_members("mine")).decode()})
     cluster.run("append", "--shard", "_kafka.groups/7", "--input", "json", stdin=line)
     cluster.run("fault", "restart", "east-1")
@@ -99,16 +100,26 @@ def test_members_that_joined_under_the_last_release_keep_their_group_and_their_g
         answer = broker.call(OFFSET_COMMIT, 2, front + one_topic(topic, [struct.pack(">iqh", 0, offset, 0)]))
         return [answer.take("ih")[1] for _ in answer.partitions()]
 
+    def resumes_at(partition):
+        answer = broker.call(OFFSET_FETCH, 2, text("mine") + one_topic(topic, [struct.pack(">i", partition)]))
+        return [answer.take("iqhh")[1] for _ in answer.partitions()]
+
     assert heartbeat() == 0
+    assert resumes_at(2) == [-1], "a group that never commits would read its whole topic"
     assert (commit_as("old", 100), commit_as("expelled", 10)) == ([0], [ILLEGAL_GENERATION])
     assert broker.call(LEAVE_GROUP, 0, text("mine") + text("expelled")).take("h") == (0,)
     poll_until(lambda: [member.member_id for member in describe(far, "mine").members] == ["works-in-east"])
     new = Member(east, topic, "mine", **{"auto.offset.reset": "latest"})
     poll_until(lambda: heartbeat() == REBALANCE_IN_PROGRESS, new)
     assert "members-from-before-the-upgrade" not in [member.member_id for member in describe(east, "mine").members]
-    send(east, topic, [1], 2)
+    send(east, topic, [1, 5], 3)
     assert not new.partitions and broker.call(LEAVE_GROUP, 0, text("mine") + text("old")).take("h") == (0,)
     poll_until(lambda: new.partitions, new)
-    poll_until(lambda: send(east, topic, [3], 2) or new.numbers, new)
-    assert new.numbers[0] == 1, "the record that came during the rebalance was skipped"
+    poll_until(lambda: send(east, topic, [7, 8], 3) or {7, 8} <= set(new.numbers), new)
+    assert {1, 5} <= set(new.numbers), "a record that came during the rebalance was skipped"
+
+    # A merged topic cannot be looked up until every region has heard of it. To answer "no commit" would skip records.
+    cluster.run("fault", "kill", "far-1")
+    broker.send(OFFSET_FETCH, 2, text("mine") + one_topic(f"_merged.{cluster.create_topic()}", [bytes(4)]))
+    assert broker.receive().read()[-2:] == struct.pack(">h", COORDINATOR_LOAD_IN_PROGRESS)
     new.close()

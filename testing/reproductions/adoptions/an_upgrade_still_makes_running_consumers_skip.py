@@ -2,7 +2,8 @@
 
 Two consumers with librdkafka's defaults share 60 partitions that have had no record. The region is upgraded from $LAST_RELEASE. Then each
 partition gets a record, over 24 s. With `joiner`, a third consumer starts 4 s after the upgrade.
-With `history`, each partition has a record from before the consumers began.
+With `history`, each partition has a record from before the consumers began. With `skips` too, they may get those.
+With `uncommitted`, they never commit.
 With `control`, $SENNIT runs from the start, so the restart is no upgrade. With `old`, $LAST_RELEASE runs throughout.
 """
 import os
@@ -31,14 +32,14 @@ def case(folder):
             held[name] = count
             say(name, "has", count, "partitions")
 
-        consumer = Consumer({**settings, "group.id": "billing"})
+        consumer = Consumer({**settings, "group.id": "billing", "enable.auto.commit": "uncommitted" not in sys.argv})
         consumer.subscribe(["orders"], on_assign=lambda _, given: hold(len(given)), on_revoke=lambda *_: hold(0))
         while True:
             if (record := consumer.poll(0.2)) and not record.error():
                 got.add(record.value())
 
     for number in range(COUNT if "history" in sys.argv else 0):
-        producer.produce("orders", "earlier", partition=number)
+        producer.produce("orders", f"earlier {number}", partition=number)
     assert not producer.flush(30)
     for name in "ab":
         background(consume, name)
@@ -53,9 +54,10 @@ def case(folder):
         if number == 10 and "joiner" in sys.argv:
             background(consume, "c")
     assert not producer.flush(30) and len(acked) == COUNT
-    wait_until(lambda: acked == got, 10)
+    wait_until(lambda: acked <= got, 10)
     assert sum(held.values()) == COUNT
-    return [f"running consumers skipped {len(acked - got)} of {COUNT} acknowledged records"] * (acked != got)
+    fault = f"running consumers skipped {len(acked - got)} of {COUNT} acknowledged records, and got {len(got - acked)} older ones"
+    return [fault] * (not acked <= got if "skips" in sys.argv else acked != got)
 
 
 main(case, seconds=100)

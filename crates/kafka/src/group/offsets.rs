@@ -25,7 +25,7 @@ use super::coordinator::unavailable;
 use super::filter::group_named_by;
 use super::log::Log;
 use super::membership::{Identity, Membership, text};
-use super::stored::{Commit, PartitionName, Version};
+use super::stored::{Commit, PartitionName, Stored, Version};
 use super::{code_of, coordinator_of, with_retries};
 use crate::broker::Caller;
 use crate::failure::Failure;
@@ -207,8 +207,15 @@ async fn load(
         let answer = uncommitted(name.1 as i32);
         let Some((version, commit)) = last_commit(&client, &log, group, name).await? else {
             let Some(ms) = running_at_ms else { return Ok(answer) };
-            let oldest = timeout(LEGACY_LOOKUP_WAIT, oldest_unless_before(&client, name, ms)).await;
-            return Ok(answer.with_committed_offset(oldest.ok().flatten().map_or(NO_OFFSET, |it| it as i64)));
+            let has_committed = log.read(group, Stored::has_committed) == Some(true);
+            let lookup = timeout(LEGACY_LOOKUP_WAIT, start_after_upgrade(&client, name, ms, has_committed));
+            return match lookup.await.or(Err(ASK_AGAIN))?.map_err(for_groups) {
+                Ok(Some(offset)) => Ok(answer.with_committed_offset(offset as i64)),
+                // The second is a trim that overtook the lookup.
+                Err(ASK_AGAIN | ResponseError::OffsetOutOfRange) => Err(ASK_AGAIN),
+                // Any other failure lasts, and must not keep the member from its other partitions.
+                Ok(None) | Err(_) => Ok(answer),
+            };
         };
         let mut offset = match offset_here(&client, name, version, &commit).await {
             // If the first were given for the whole request, aiokafka would reset every partition (BUG-3703).
@@ -323,14 +330,23 @@ async fn renumbered(client: &Client, (topic, index): &PartitionName, commit: &Co
     (offset > source.oldest_offset(&session).await.ok()?).then_some(source.base + offset)
 }
 
-/// The partition's oldest offset, unless it has a record from before that time. A member that was running by then is due
-/// every record, whatever its `auto.offset.reset`, so the upgrade's rebalance must not send it to the end (BUG-3622).
-async fn oldest_unless_before(client: &Client, (topic, index): &PartitionName, ms: u64) -> Option<u64> {
-    let (source, session) = (Source::find(client, topic, *index as i32).await.ok()?, client.session());
-    let oldest = source.oldest_offset(&session).await.ok()?;
-    let mut reader = session.read(source.sets(), Start::Oldest, Until::End).await.ok()?;
-    let first = reader.next().await.transpose().ok()?;
-    first.is_none_or(|entry| logged_ms(&entry) as u64 >= ms).then_some(source.base + oldest)
+/// The partition's oldest offset, if the upgrade's rebalance must not leave it to `auto.offset.reset` (BUG-3622).
+///
+/// Members that were running at `ms` are due every later record. Release 0.5.0 stored neither their places nor their policy,
+/// so only the oldest offset is sure to skip nothing. Members that began at the end never asked for older records, though.
+/// So those come only to a group that commits. Any other would get its whole topic, and skips at every rebalance anyway.
+async fn start_after_upgrade(
+    client: &Client,
+    (topic, index): &PartitionName,
+    ms: u64,
+    has_committed: bool,
+) -> Result<Option<u64>, Failure> {
+    let (source, session) = (Source::find(client, topic, *index as i32).await?, client.session());
+    let oldest = source.base + source.oldest_offset(&session).await?;
+    let first = session.read(source.sets(), Start::Oldest, Until::End).await?.next().await.transpose()?;
+    // A fetch is refused at an entry that has no offset.
+    let is_due = first.is_none_or(|it| it.has_offset() && (has_committed || logged_ms(&it) as u64 >= ms));
+    Ok(is_due.then_some(oldest))
 }
 
 /// A name is copied for each of its partitions, so it must be short.
