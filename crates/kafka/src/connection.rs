@@ -157,7 +157,7 @@ impl Connection {
         let stages = try_join3(
             receiving,
             begin_requests(&caller, Fetcher::new(thread.readers.clone()), waiting, begun),
-            send_answers(&in_flight, output, due),
+            send_answers(&caller, &in_flight, output, due),
         );
         tokio::select! {
             biased;
@@ -282,6 +282,7 @@ async fn begin_requests(
 
 /// A group commit finishes many answers at once, and they go in one write.
 async fn send_answers(
+    caller: &Caller,
     in_flight: &InFlight,
     output: impl AsyncWrite + Unpin,
     mut due: mpsc::Receiver<(Answer, Permit)>,
@@ -301,6 +302,8 @@ async fn send_answers(
         }
         let Some((frame, _permit)) = ready.flatten() else { return Ok(()) };
         let frame = frame?;
+        // The answer may be a final refusal for that alone, though an earlier try was carried out (BUG-3946).
+        ensure!(caller.is_in_force(), "its token was revoked");
         in_flight.record_answer();
         in_time(write_frame(&mut output, &frame)).await?;
     }
