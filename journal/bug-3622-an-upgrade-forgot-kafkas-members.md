@@ -28,7 +28,7 @@ A lookup that failed or took 2 s also answered "no commit". Now the client is to
 | Nobody, as before | 2 | 0 |
 | Every group | 0 | 10, and all 60 to a group that never commits |
 | A group that commits, if the partition also has a newer record by then | 2 | 0 |
-| **A group that commits** | 0 | NN |
+| **A group that commits** | 0 | 10 |
 
 Each row is one run of the script with `history`. The third probably fails because a consumer that is told of no commit takes a while to ask for the end.
 
