@@ -7,6 +7,10 @@ use serde_json::json;
 
 /// Two regions of two nodes, with one lane, after `change` has had its way with east's reports.
 fn status(change: impl FnOnce(&mut Reports)) -> Status {
+    status_of_both(|regions| change(&mut regions[0].1))
+}
+
+fn status_of_both(change: impl FnOnce(&mut [(Origin, Reports)])) -> Status {
     let region = |name: &str| {
         let node = |id| NodeInfo { id: NodeId(id), name: format!("{name}-{id}"), ..NodeInfo::default() };
         Region { name: name.into(), nodes: vec![node(1), node(2)] }
@@ -57,7 +61,7 @@ fn status(change: impl FnOnce(&mut Reports)) -> Status {
             nodes.map(|node| (node.clone(), Some(report(node.id, Origin(1 - origin))))).collect(),
         )
     });
-    change(&mut reports[0].1);
+    change(&mut reports);
     Status::from_reports(&cluster, &reports)
 }
 
@@ -108,6 +112,48 @@ fn each_kind_of_trouble_is_named() {
             RegionReport { origin: Origin(1), retired: true, ..Default::default() })
         .healthy
     );
+}
+
+/// BUG-3940.
+#[test]
+fn regions_that_have_retired_each_other_are_not_healthy() {
+    let status = status_of_both(|regions| {
+        let reports = regions.iter_mut().flat_map(|(_, nodes)| nodes).flat_map(|(_, report)| report);
+        reports.for_each(|report| report.regions[0].retired = true)
+    });
+    assert!(!status.healthy && status.problems[0].starts_with("east was retired by a region that is itself"));
+}
+
+/// BUG-3941.
+#[test]
+fn a_hung_disk_is_a_problem_though_nothing_waits_for_it() {
+    assert!(with_each(|report| report.disk.busy_ms = 1500).healthy);
+    let status = with_each(|report| report.disk.busy_ms = 30_000);
+    assert_eq!(status.problems[0], "east-1's disk has not finished a write for 30 s");
+}
+
+/// BUG-3942.
+#[test]
+fn a_full_node_with_no_lanes_is_a_problem_unless_it_is_excused() {
+    let mut status = status(|reports| {
+        let (info, mut report) = reports[1].clone();
+        let spare = NodeInfo { id: NodeId(3), name: "east-3".into(), ..info };
+        if let Some(report) = &mut report {
+            (report.node, report.replicas, report.disk.full) = (spare.id, Vec::new(), true);
+        }
+        reports.push((spare.clone(), report));
+        reports.iter_mut().flat_map(|(_, report)| report).for_each(|it| it.routes.nodes.push(spare.clone()));
+    });
+    assert_eq!(status.problems, ["east-3's disk is full, so it is given no lanes"]);
+    status.excuse_full_disks();
+    assert!(status.healthy);
+}
+
+/// BUG-3943.
+#[test]
+fn a_drain_that_has_yet_to_move_its_lanes_gets_a_warning() {
+    let status = with_each(|report| report.controller.draining = vec![NodeId(2)]);
+    assert_eq!(status.warnings, ["east-2 is draining, and keeps its lanes until other nodes can take them"]);
 }
 
 #[test]

@@ -27,6 +27,7 @@ use crate::net::{acceptor, coalescing};
 use crate::resources::{random, room_for_clients};
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
+use crate::security::watched::WatchedFiles;
 use crate::shared::Shared;
 use crate::shared::directory::NodeDirectory;
 use crate::shared::io_threads::{IoThreads, ThreadSpec};
@@ -58,6 +59,7 @@ impl Node {
         wrap_disk: WrapDisk,
     ) -> Result<Self, NodeError> {
         settings.withdraw_unserved_kafka_address();
+        let watched_files = WatchedFiles::new(&settings.config);
         let tls = Tls::load(&settings)?;
         let Settings { config, cluster, origin, info } = settings;
         let tokens = Tokens::load(config.tokens.clone())?;
@@ -110,6 +112,7 @@ impl Node {
             io_threads,
             tls,
             tokens,
+            watched_files,
             file_settings,
             dev_socket: config.dev_socket,
             metrics,

@@ -12,13 +12,15 @@ pub struct Report {
     pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
-    /// These seven are filled in by the process around the protocol.
+    /// These eight are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
     pub peak_rss_bytes: u64,
     pub files: Vec<FileSetting>,
     /// Those of its files that have changed since it started, and that it cannot take up.
     pub refused_files: Vec<String>,
+    /// Its tokens or its certificate have just changed on disk, and it has yet to take them up or refuse them.
+    pub has_unread_files: bool,
     /// For each node that turns this one away for its version: its region, and the version that it speaks.
     pub other_versions: Vec<(Origin, u32)>,
     pub twins: Vec<TwinReport>,

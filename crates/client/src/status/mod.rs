@@ -35,6 +35,9 @@ const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Follows a node's name, among the problems.
 const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
 
+/// Likewise, for a node that has no lanes.
+const GIVEN_NO_LANES: &str = "'s disk is full, so it is given no lanes";
+
 /// Ends a problem about a missing replica or copy that only more disk space can mend.
 const NO_ROOM: &str = ", and too few disks have room for another";
 
@@ -53,7 +56,7 @@ const UNLEARNED: &str = " has yet to hear of ";
 /// What `sennit status` prints. Regions and nodes go by their names.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
-    /// Every node is up, a controller leads, every lane is whole, serving and has room, and regions
+    /// Every node is up and has room, a controller leads, every lane is whole and serving, and regions
     /// can reach each other and lag by no more than [`Self::MAX_HEALTHY_LAG`]. Retired regions and forgotten nodes do not count.
     pub healthy: bool,
     /// Why it is not healthy.
@@ -356,6 +359,7 @@ impl Status {
             }
         }
         let living: Vec<_> = regions.iter().filter(|region| !is_retired(region.origin)).collect();
+        status.problems.extend(rival_retirements(&regions));
         twins::describe(&living, &mut status);
         if living.iter().any(|region| region.knows_unlisted_region()) {
             status
@@ -421,7 +425,8 @@ impl Status {
     /// Counts full disks only as warnings, for a rolling restart that is meant to make room. So too what they
     /// cause: lag, and replicas and copies that have nowhere to go.
     pub fn excuse_full_disks(&mut self) {
-        let is_full_disk = |problem: &str| problem.ends_with(REFUSING) || problem.ends_with(NO_ROOM);
+        let is_full_disk =
+            |problem: &str| [REFUSING, GIVEN_NO_LANES, NO_ROOM].iter().any(|it| problem.ends_with(it));
         if self.problems.iter().any(|problem| is_full_disk(problem)) {
             let is_excused = |problem: &mut String| is_full_disk(problem) || problem.contains(LAGGING);
             self.warnings.extend(self.problems.extract_if(.., is_excused));
@@ -438,4 +443,22 @@ impl Status {
     fn judge(&mut self) {
         self.healthy = !self.regions.is_empty() && self.problems.is_empty();
     }
+}
+
+/// A retired region is not judged, and cannot tell its retirement from a split. So its own retirements could hide the regions
+/// that are meant to go on (BUG-3940).
+fn rival_retirements(regions: &[RegionReports]) -> Vec<String> {
+    let retirers = |of: Origin| regions.iter().filter(move |region| region.has_retired(of));
+    let is_hidden = |region: &&RegionReports| {
+        let is_retired = |it: &RegionReports| retirers(it.origin).next().is_some();
+        is_retired(region) && retirers(region.origin).all(is_retired)
+    };
+    let describe = |region: &RegionReports| {
+        format!(
+            "{} was retired by a region that is itself retired, and still running; stop for good the machines of the one that \
+             must not go on",
+            region.name
+        )
+    };
+    regions.iter().filter(is_hidden).map(describe).collect()
 }

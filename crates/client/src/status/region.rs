@@ -10,13 +10,16 @@ use sennit_wire::{
 };
 
 use super::{
-    BucketStatus, CATCHING_UP, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING, RegionStatus, Reports,
-    SettingsStatus, Status, UNLEARNED, UNSURE, WAITING,
+    BucketStatus, CATCHING_UP, GIVEN_NO_LANES, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING,
+    RegionStatus, Reports, SettingsStatus, Status, UNLEARNED, UNSURE, WAITING,
 };
 use crate::machine::region_name;
 
 /// A reservation younger than this is just an atomic append under way.
 const OLD_RESERVATION_MS: u64 = 1000;
+
+/// A write that takes this long is a problem, even if no lane or controller is waiting for it.
+const HUNG_WRITE_MS: u64 = 5000;
 
 const UNACCOUNTED: &str = "see \"A bucket that the log does not account for\" in docs/BUCKET.md";
 
@@ -173,10 +176,18 @@ impl<'a> RegionReports<'a> {
             }
             if node.disk_full && node.replicas > 0 {
                 problems.push(format!("{}{REFUSING}", node.name));
-            } else if node.disk_full {
-                status.warnings.push(format!("{}'s disk is full, so it is given no lanes", node.name));
+            } else if node.disk_full && !node.forgotten {
+                problems.push(format!("{}{GIVEN_NO_LANES}", node.name));
             }
-            if let Some(report) = report.as_ref().filter(|it| it.is_disk_hung()) {
+            if node.draining && node.replicas > 0 {
+                status.warnings.push(format!(
+                    "{} is draining, and keeps its lanes until other nodes can take them",
+                    node.name
+                ));
+            }
+            if let Some(report) =
+                report.as_ref().filter(|it| it.is_disk_hung() || it.disk.busy_ms >= HUNG_WRITE_MS)
+            {
                 let seconds = report.disk.busy_ms / 1000;
                 problems.push(format!("{}'s disk has not finished a write for {seconds} s", node.name));
             }

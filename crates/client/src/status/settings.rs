@@ -7,8 +7,8 @@ use std::time::Duration;
 use sennit_wire::{NodeFile, RegionSettings, Report};
 use serde::Serialize;
 
-use super::FILE_DIFFERS;
 use super::region::RegionReports;
+use super::{FILE_DIFFERS, UNLEARNED};
 
 /// What a region keeps, and where.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -68,7 +68,9 @@ pub(super) fn refused_files(regions: &[&RegionReports]) -> Vec<String> {
         let describe = move |file| {
             format!("{node} has refused its new {file}, and goes on with the old; its log says why")
         };
-        report.refused_files.iter().map(describe)
+        let unread =
+            report.has_unread_files.then(|| format!("{node}{UNLEARNED}its new tokens or certificate"));
+        report.refused_files.iter().map(describe).chain(unread)
     }))
 }
 

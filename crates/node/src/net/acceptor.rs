@@ -94,11 +94,13 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, max_clients: usiz
 async fn watch_credentials(shared: &Shared) {
     while shared.tokens.are_required() || shared.tls.is_some() {
         sleep(TOKENS_RELOAD_INTERVAL).await;
-        if let Some(tls) = &shared.tls {
-            tls.reload();
-        }
+        let times = shared.watched_files.times();
+        let is_judged = shared.tls.as_ref().is_none_or(|tls| tls.reload());
         if shared.tokens.reload() {
             shared.io_threads.check_authorizations().await;
+        }
+        if is_judged {
+            shared.watched_files.record_judged(times);
         }
     }
 }

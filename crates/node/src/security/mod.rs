@@ -3,3 +3,4 @@
 pub mod authorization;
 pub mod tls;
 pub mod tokens;
+pub mod watched;

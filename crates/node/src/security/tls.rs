@@ -5,6 +5,7 @@
 //!
 //! See journal/63 and 68.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
-use sennit_wire::NodeId;
+use sennit_wire::{FileSetting, NodeFile, NodeId, checksum};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::config::{Settings, TlsConfig};
@@ -34,6 +35,8 @@ pub struct Tls {
     /// Does not ask, since a browser would then ask its user.
     pub gateway_acceptor: TlsAcceptor,
     pub connector: TlsConnector,
+    /// The authorities that it trusts, in a form that nodes can be compared by. They are read only at its start.
+    pub file_setting: FileSetting,
     own: Arc<OwnCertificate>,
 }
 
@@ -59,7 +62,7 @@ impl Tls {
             return Ok(None);
         };
         let (roots, provider) = (read_roots(authority)?, Arc::new(provider()));
-        let callees = verifier(authority)?;
+        let (callees, file_setting) = (verifier(authority)?, describe_roots(&roots));
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let callers = callers.allow_unauthenticated().build().map_err(blame(authority))?;
         let name =
@@ -94,6 +97,7 @@ impl Tls {
                 acceptor: acceptor(callers)?,
                 gateway_acceptor: acceptor(WebPkiClientVerifier::no_client_auth())?,
                 connector: Arc::new(calling).into(),
+                file_setting,
                 own: own.clone(),
             })
         };
@@ -105,7 +109,8 @@ impl Tls {
     }
 
     /// Takes up a renewed certificate. Open connections go on, and files with a mistake in them change nothing.
-    pub fn reload(&self) {
+    /// Returns false if it must look again to be sure of a mistake.
+    pub fn reload(&self) -> bool {
         let mut last_mistake = self.own.last_mistake.lock();
         match self.own.source.read() {
             Ok(new) => {
@@ -114,6 +119,7 @@ impl Tls {
                     tracing::info!("the certificate has changed");
                     *self.own.current.write() = new;
                 }
+                true
             }
             Err(mistake) => {
                 let mistake = mistake.to_string();
@@ -122,6 +128,7 @@ impl Tls {
                     tracing::error!(mistake, "keeping the certificate as it was");
                 }
                 *last_mistake = (mistake, sightings);
+                sightings >= SIGHTINGS_OF_A_MISTAKE
             }
         }
     }
@@ -207,6 +214,16 @@ fn read_roots(authority: &Path) -> Result<Arc<RootCertStore>, NodeError> {
         roots.add(certificate).map_err(blame(authority))?;
     }
     Ok(Arc::new(roots))
+}
+
+fn describe_roots(roots: &RootCertStore) -> FileSetting {
+    let keys = BTreeSet::from_iter(roots.roots.iter().map(|root| &*root.subject_public_key_info));
+    let value = format!("{} (checksum {:08x})", keys.len(), checksum(&Vec::from_iter(keys).concat()));
+    FileSetting {
+        file: NodeFile::Cluster,
+        name: "the authorities that it trusts until it restarts".into(),
+        value,
+    }
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NodeError> {

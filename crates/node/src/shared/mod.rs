@@ -26,6 +26,7 @@ use crate::metrics::Metrics;
 use crate::resources;
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
+use crate::security::watched::WatchedFiles;
 
 pub struct Shared {
     pub cluster: Cluster,
@@ -48,6 +49,7 @@ pub struct Shared {
     pub resolver: Resolver,
     pub tls: Option<Tls>,
     pub tokens: Tokens,
+    pub watched_files: WatchedFiles,
     /// What its config and its cluster file said, when it started, that other nodes' must say too.
     pub file_settings: Vec<FileSetting>,
     /// See [`NodeConfig::dev_socket`](crate::NodeConfig::dev_socket).
@@ -70,6 +72,7 @@ impl Shared {
     pub fn complete(&self, report: &mut Report) {
         resources::describe(report);
         report.other_versions = self.directory.other_versions();
+        report.has_unread_files = self.watched_files.have_changed();
         // A mistake's text may quote the file, so only the log has it.
         report.refused_files.extend(self.tokens.is_file_refused().then(|| "tokens.toml".into()));
         report
@@ -77,6 +80,7 @@ impl Shared {
             .extend(self.tls.as_ref().is_some_and(Tls::is_file_refused).then(|| "certificate".into()));
         report.twins = self.peers.twins(&self.directory);
         report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
+        report.files.extend(self.tls.as_ref().map(|tls| tls.file_setting.clone()));
     }
 
     pub async fn stopped(&self) {
