@@ -1,17 +1,14 @@
-# BUG-3851: a new region joins without a retired region's entries
+# BUG-3851: a new region joined without a retired region's entries
 
-2027-01-09. Severity: high. Status: **open**.
+2027-01-09. Severity: high. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of BUG-3701's fix added two regions, and retired the only older one once one of them had its entries. The other then served a topic with 202 of its 1,500 entries.
 
-**What happens.** If the only older region is retired while two are being added, one can serve topics before it has copied the retired region's entries from the other. A read to the end then lacks entries that arrive later. The region may also take a group that it has yet to copy for a new one.
+**Cause.** In `region/epoch/joining.rs`, any older region that was retired counted as copied. Only its epoch lane had to be read as far as a survivor had it.
 
-**How to avoid it.** Add one region at a time, and wait until it serves topics.
+**Fix.** A retired region counts once readers have its log up to its admission of the new one, as for a living region. Otherwise they must have all of it that any survivor has admitted, and all that the new region can admit.
+If no older region lives, every other region must also have lately said what it has admitted. A new connection is not enough, since it comes a round trip before that word.
 
-**How it showed.** An independent test of BUG-3701's fix read 202 of 1,500 entries. The effect on groups is inferred, and was not run.
+**Cost.** If all older regions are retired before a new one has copied them, it waits for every other region in the cluster file to answer or be retired. That includes one which is listed and not founded, since a silent region may have been.
 
-**Cause.** In `region/epoch/joining.rs`, `is_copied` is true for any older region that is retired.
-
-**What is left.** No fix has been tried. The region could wait until it can read as much of the retired one as any survivor has admitted.
-
-**Test.** `upgrades/a_new_region_joins_without_a_retired_ones_entries.py` is expected to fail.
+**Tests.** `joining::a_new_region_serves_no_topic_until_it_has_what_a_survivor_has_of_a_retired_one`, which failed before the fix, and two mutants 3851. The independent test's script is `upgrades/a_new_region_joins_without_a_retired_ones_entries.py`.

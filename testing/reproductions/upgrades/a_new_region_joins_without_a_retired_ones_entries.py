@@ -1,4 +1,4 @@
-"""BUG-3701 remains if the older region is retired: south serves topics that it has yet to copy from a survivor.
+"""BUG-3851: once the older region was retired, south served topics that it had yet to copy from a survivor.
 
 South and north are added to east. South is cut off while it copies. East is lost and retired once north has all.
 South must then serve `orders` only with its entries. With `--control`, east lives.

@@ -39,8 +39,8 @@ struct RemoteRegion {
     relayed: Option<Time>,
     /// When a node of this region that reaches it itself last did.
     reached_nearby: Option<Time>,
-    /// When a node that reaches it last said what it has admitted.
-    referred: Option<Time>,
+    /// When it, or a node that reaches it, last said what it has admitted.
+    reported: Option<Time>,
     missed_pings: u32,
     is_recreated: bool,
     /// An origin of which it has admitted another history than this region has.
@@ -286,7 +286,7 @@ impl RemoteRegions {
             && ctx.map.region_uuids.is_same(region_uuids, ctx.setup.origin)
         {
             region.deps.merge(deps);
-            region.referred = region.referred.max(is_current.then_some(ctx.now));
+            region.reported = region.reported.max(is_current.then_some(ctx.now));
             if let Some(routes) = routes.as_ref().filter(|it| supersedes(it.version, region.routes.version)) {
                 region.routes = routes.clone();
             }
@@ -321,7 +321,7 @@ impl RemoteRegions {
             return;
         }
         region.record_answer(ctx.now);
-        region.missed_pings = 0;
+        (region.missed_pings, region.reported) = (0, Some(ctx.now));
         region.retired.extend(answer.retired);
         region.has_answered = true;
         region.deps.merge(&answer.deps);
@@ -438,18 +438,19 @@ impl RemoteRegions {
         admitted
     }
 
-    /// The newest admitted epoch of a retired origin, if every survivor answers, itself or through another, and has the same.
+    /// Whether every living region has lately said what it has admitted, itself or through another.
+    pub fn hears_all_survivors(ctx: &NodeContext) -> bool {
+        let is_heard =
+            |it: &RemoteRegion| it.reported.is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT);
+        let mut living = ctx.remote_origins().filter(|region| !ctx.map.retired.contains(region));
+        living.all(|region| ctx.known.regions.regions.get(&region).is_some_and(is_heard))
+    }
+
+    /// The newest admitted epoch of a retired origin, if every survivor answers and has the same.
     fn agreed_on(ctx: &NodeContext, origin: Origin) -> Option<Epoch> {
         let own = ctx.map.retired.contains(&origin).then(|| admitted_by(ctx, ctx.setup.origin)[origin])?;
-        let is_heard = |it: &RemoteRegion| {
-            it.heard.max(it.referred).is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT)
-        };
-        let answers = |region| {
-            region == ctx.setup.origin || ctx.known.regions.regions.get(&region).is_some_and(is_heard)
-        };
-        Self::survivors(ctx)
-            .all(|(region, admitted)| answers(region) && admitted[origin] == own)
-            .then_some(own)
+        let is_same = Self::survivors(ctx).all(|(_, admitted)| admitted[origin] == own);
+        (is_same && Self::hears_all_survivors(ctx)).then_some(own)
     }
 
     pub fn reports(ctx: &NodeContext) -> Vec<RegionReport> {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use sennit::{Client, TopicError, Undecided};
-use sennit_sim::{Shape, World};
+use sennit::{Client, Start, TopicError, Undecided, Until};
+use sennit_sim::{Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -109,6 +109,52 @@ fn a_new_region_serves_no_topic_until_it_has_the_old_ones_entries() {
     world.clear_filter();
     await_health(&mut world);
     run(&mut world, SOUTH, async |it| it.topic("orders").await.unwrap());
+}
+
+fn parties(world: &World, region: Origin) -> Vec<Party> {
+    world.nodes_of(region).into_iter().map(Party::Node).collect()
+}
+
+/// South and north are added, and only north gets the entry that east has in `orders`. Then east is destroyed.
+fn with_easts_entry_only_in_north(is_south_cut_off: bool) -> World {
+    let mut world = only_east();
+    let topic = run(&mut world, EAST, async |it| it.create_topic("orders", 1).await.unwrap());
+    run(&mut world, EAST, async move |it| it.session().append(&topic, "old").await.unwrap());
+    let is_entry = |stream| stream == Stream { lane: Lane(0), origin: EAST };
+    world.drop_messages(move |it| it.shipment().is_some_and(|it| is_entry(it.stream)));
+    add_region(&mut world);
+    add_region(&mut world);
+    let south = parties(&world, SOUTH);
+    if is_south_cut_off {
+        world.isolate(SOUTH);
+    }
+    world.clear_filter();
+    world.drop_messages(move |it| {
+        south.contains(&it.to) && it.shipment().is_some_and(|it| is_entry(it.stream))
+    });
+    world.run_for(5 * SECOND);
+    retire(&mut world, EAST, SOUTH);
+    world
+}
+
+/// BUG-3851.
+#[test]
+fn a_new_region_serves_no_topic_until_it_has_what_a_survivor_has_of_a_retired_one() {
+    for is_south_cut_off in [false, true] {
+        let mut world = with_easts_entry_only_in_north(is_south_cut_off);
+        for _ in 0..2 {
+            let refusal = run(&mut world, SOUTH, async |it| it.topic("orders").await.err());
+            assert_eq!(refusal, Some(TopicError::Unavailable), "cut off: {is_south_cut_off}");
+            world.mend_all();
+        }
+
+        world.clear_filter();
+        run(&mut world, SOUTH, async |client| {
+            let (session, orders) = (client.session(), client.topic("orders").await.unwrap());
+            let mut reader = session.read([&orders], Start::Beginning, Until::End).await.unwrap();
+            assert!(reader.next().await.unwrap().is_ok());
+        });
+    }
 }
 
 #[test]

@@ -171,7 +171,6 @@ impl EpochAdvancer {
         for origin in ctx.remote_origins().filter(|it| newest_entries[*it] <= admitted[*it]) {
             readable[origin] = copied[origin].max(admitted[origin]);
         }
-        try_join(ctx, builder, &self.remotes, &readable);
         self.order_marks.mark_if_due(ctx, builder, &self.lanes);
         let (present, fence) = (builder.clock.epoch(), builder.fence());
         if self.finished_fence < fence && self.lanes.iter().all(|lane| lane.epoch >= fence) {
@@ -189,6 +188,10 @@ impl EpochAdvancer {
         for origin in ctx.remote_origins() {
             admissible[origin] = admissible[origin].min(agreed(&self.lanes, origin, vouched[origin]));
         }
+        try_join(ctx, builder, &self.remotes, &readable, || {
+            let is_known = (0..).map(Lane).zip(&self.lanes).all(|(lane, it)| it.is_current(&ctx.map, lane));
+            is_known.then(|| max_consistent_cut(&self.remotes, ctx.setup.origin, &admitted, &admissible))
+        });
         let deps = self.next_cut(ctx, &admitted, &admissible, &newest_entries);
         // Admitting epochs without entries would have two idle regions answer each other for ever.
         let brings_entries =

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! An elder's log, up to such an admission, has all that the elder knew when the region was founded, whatever was trimmed.
-//! A retired elder may never have made one. Its log is then read as far as any survivor has it.
+//! A retired elder may never have made one. Its log is then copied as far as any survivor has it.
 
 use sennit_wire::{Epoch, EpochVector};
 
@@ -31,12 +31,13 @@ impl Catalogue {
 }
 
 /// Ends the wait if it can. All that has been read from `remotes` must have been merged. Readers here have all of each
-/// region's entries through its `readable` epoch.
+/// region's entries through its `readable` epoch. `admissible` is the most that could be admitted now, if that is known.
 pub(super) fn try_join(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     remotes: &[RemoteAdmissions],
     readable: &EpochVector,
+    admissible: impl Fn() -> Option<EpochVector>,
 ) {
     if !builder.state.catalogue.is_joining(ctx) {
         return;
@@ -55,15 +56,20 @@ pub(super) fn try_join(
                 || *epoch <= RemoteRegions::admitted_by_any(ctx, elder.origin())
         })
     };
+    // With no elder left, a region that was added along with this one may have the only copy (BUG-3851).
+    let has_survivors_word =
+        elders().any(|it| !ctx.map.retired.contains(&it.origin())) || RemoteRegions::hears_all_survivors(ctx);
     let is_spent = |elder: &RemoteAdmissions| {
-        ctx.map.retired.contains(&elder.origin())
+        let (origin, end) = (elder.origin(), RemoteRegions::admitted_by_any(ctx, elder.origin()));
+        ctx.map.retired.contains(&origin)
+            && has_survivors_word
             && elder.has_read_all(ctx)
-            && elder.known_through() >= RemoteRegions::admitted_by_any(ctx, elder.origin())
+            && elder.known_through() >= end
+            && admissible().is_some_and(|cut| readable[origin] >= end.max(cut[origin]))
     };
     // The epoch lane is read ahead of the others, and those have the groups (BUG-3701).
     let is_copied = |elder: &RemoteAdmissions| {
-        ctx.map.retired.contains(&elder.origin())
-            || elder.knew_us_in.is_some_and(|epoch| epoch.0 <= readable[elder.origin()].0 + 1)
+        elder.knew_us_in.is_some_and(|epoch| epoch.0 <= readable[elder.origin()].0 + 1)
     };
     if !elders().all(|it| has_told_all(it) && is_copied(it) || is_spent(it)) || elders().any(has_deletion) {
         return;

@@ -58,7 +58,11 @@ impl LaneProgress {
     /// What the lane's present replicas have copied. A replica that has replaced another counts as whole once
     /// it has all that is admitted, so an admission on the word of earlier ones could leave a single copy.
     fn copied_by_members(&self, map: &ClusterMap, lane: Lane) -> EpochVector {
-        let is_current = map.placement(lane).is_none_or(|it| it.generation() <= self.generation);
-        if is_current { self.copied } else { EpochVector::default() }
+        if self.is_current(map, lane) { self.copied } else { EpochVector::default() }
+    }
+
+    /// Whether it is from the lane's present generation.
+    fn is_current(&self, map: &ClusterMap, lane: Lane) -> bool {
+        map.placement(lane).is_none_or(|it| it.generation() <= self.generation)
     }
 }
