@@ -1,17 +1,21 @@
-# BUG-3860: a region that is added after a restore may never join
+# BUG-3860: a region that was added after a restore might never join
 
-2027-01-09. Severity: high. Status: **open**.
+2027-01-09. Severity: high. Status: fixed.
 
-**Kind.** Outages and stalls.
+**How it showed.** Ten of 120 new seeds of `lifetimes` stalled. After a restore of several regions, one that was added admitted nothing from the restore's source, and so served no topics. `status` wrongly said that they held different histories.
 
-**What happens.** After a restore of several regions, one that is added can admit nothing from the restore's source, and so serves no topics. `status` wrongly says that they hold different histories.
+**Cause.** An admission names where its region's copies of the other epoch lanes ended, and that can be beyond the restore's cut. The restore keeps the admission, and drops those records.
+Restored regions never read old admissions, but an added one does, and `provenance.rs` took them for another history.
 
-**How to avoid it.** No way is known. Do not retire the older regions, which are sound.
+**Fix.** Admissions up to the cut of a stream's last restore point are not checked. They admit only what is inside the cut, which every region has alike. Later ones are checked as before.
 
-**How it showed.** Ten of 120 new seeds of `lifetimes` stalled so. It has not been tried on real processes.
+A new region gets restore points apart from the records, and often after them. So a disagreement is taken back once a point covers it, and is not reported while a restored region's points have yet to come.
+If 0.5.0 made the restore, the region does not say that it was restored, so that report may show until the points come.
 
-**Cause,** from reading. A restore keeps old admissions, whose sources can name records that it dropped or gave a new generation. An added region reads those from the first, and `provenance.rs` takes them for another history. 0.5.0 probably does too.
+| Not chosen | Why |
+|---|---|
+| Have the restore rewrite the sources | It would not help a cluster that is restored already. |
+| Look ahead for the restore's own admission | It may lie beyond the 4,096 admissions that are read ahead. |
+| Ship no record before its stream's points | A source can have the records before its own lane's state has the points. |
 
-**Remedy.** Skip that check for admissions from before the last restore. It has not been tried.
-
-**Test.** `open_bug_a_region_that_is_added_after_a_restore_joins`. It is a seed, so any change of timing may lose it.
+**Tests.** `restores::a_region_joins_after_a_restore_that_dropped_the_source_of_an_admission`, which failed before the fix, and two mutants 3860. It replaces the seed that was expected to fail.

@@ -103,8 +103,13 @@ impl RemoteRegions {
         self.regions.iter().find(|(_, region)| has_node(region)).map(|(origin, _)| *origin)
     }
 
-    pub fn record_disagreement(&mut self, region: Origin, about: Origin) {
-        self.regions.entry(region).or_default().disagrees_about = Some(about);
+    pub fn record_disagreement(&mut self, region: Origin, about: Option<Origin>) {
+        self.regions.entry(region).or_default().disagrees_about = about;
+    }
+
+    /// Whether the region has said that it was restored from a bucket.
+    pub fn is_restored(&self, region: Origin) -> bool {
+        self.regions.get(&region).is_some_and(|it| it.routes.restores > 0)
     }
 
     /// The lane's replicas in that region, the head first.

@@ -7,7 +7,7 @@ use sennit::{
     Bookmark, ContextError, Entry, ReadError, Retain, Session, SnapshotError, Start, StateMachine,
     StateOptions, Topic, Until,
 };
-use sennit_protocol::messages::{ArchiveMessage, Message};
+use sennit_protocol::messages::{ArchiveMessage, Message, ShippingMessage};
 use sennit_sim::{Death, Party, Restores, Shape};
 use sennit_wire::{AdminCommand, Lane, Origin, Stream};
 
@@ -112,6 +112,42 @@ fn a_region_that_joins_after_a_restore_takes_the_places_from_before_it() {
     }
     it.await_health();
     judge_places(&mut it, &places);
+}
+
+/// BUG-3860. East's last admission that is kept names a record of the west's epoch lane that the restore drops.
+#[test]
+fn a_region_joins_after_a_restore_that_dropped_the_source_of_an_admission() {
+    for are_points_late in [false, true] {
+        let mut it = start(2);
+        let withhold = |it: &mut Restores, lanes: &'static [u16]| {
+            let is_held = |it: Stream| it.origin == WEST && lanes.contains(&it.lane.0);
+            it.world.drop_messages(move |it| it.shipment().is_some_and(|it| is_held(it.stream)));
+        };
+        withhold(&mut it, &[0]);
+        append(&mut it, WEST, 0);
+        it.world.run_for(SECOND);
+        withhold(&mut it, &[0, 1]);
+        (0..10).for_each(|_| append(&mut it, EAST, 1));
+        it.world.run_for(SECOND);
+        withhold(&mut it, &[1]);
+        it.world.run_for(3 * SECOND);
+        it.restore(EAST);
+
+        if are_points_late {
+            it.world.drop_messages(|it| matches!(it.shipping(), Some(ShippingMessage::RestorePoints(..))));
+        }
+        let old = Vec::from_iter(it.world.all_nodes().filter(|node| it.world.server(*node).is_some()));
+        it.world.add_region();
+        old.iter().for_each(|node| it.world.crash(*node));
+        old.iter().for_each(|node| it.world.start(*node));
+        it.world.run_for(SECOND);
+        it.world.order(FAR, AdminCommand::Join { elders: 0b11 });
+        it.world.run_for(10 * SECOND);
+        assert!(!it.world.status().to_string().contains("different histories"), "{}", it.world.status());
+        it.world.clear_filter();
+        it.await_health();
+        assert_eq!(origins_left(&mut it, FAR), [WEST]);
+    }
 }
 
 /// BUG-334. The bucket knows nothing of the controller that the place's anchor names, which might be a rehearsal's.

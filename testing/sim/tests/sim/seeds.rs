@@ -63,13 +63,6 @@ fn one_seed_gives_one_output() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-3860"]
-#[should_panic(expected = "no progress")]
-fn open_bug_a_region_that_is_added_after_a_restore_joins() {
-    expect_clean(Family::Lifetimes, [96_000_071].into_iter());
-}
-
-#[test]
 #[ignore = "open bug: BUG-3861"]
 #[should_panic(expected = "group-3 skipped")]
 fn open_bug_the_start_of_a_join_that_succeeded_counts() {

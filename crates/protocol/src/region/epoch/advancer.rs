@@ -181,7 +181,7 @@ impl EpochAdvancer {
         let mut admissible = copied;
         let mut vouched = EpochVector::default();
         for remote in &self.remotes {
-            let limit = self.provenance.limit(ctx, remote);
+            let limit = self.provenance.limit(ctx, remote, builder.state.restore_points(remote.origin()));
             admissible[remote.origin()] = admissible[remote.origin()].min(limit);
             vouched.merge(&remote.deps_through(limit));
         }

@@ -6,15 +6,19 @@
 //!
 //! A history can fork only where a new controller was formed. So a source of the same block of generations
 //! as our copy's newest record needs no further check, and that is nearly always so.
+//!
+//! An admission that a restore from a bucket has kept is not checked. All that it admits is inside the restore's cut, and so
+//! is the same in every region, but its sources may be records that the restore dropped. Only a region that is added later
+//! reads such admissions. It may do so before it has the [`RestorePoint`]s that tell them apart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, EpochVector, Index, Origin, Position, Seek, Stream};
 
 use super::cut::RemoteAdmissions;
 use crate::context::{NodeContext, ReadWaiter};
-use crate::state::Sources;
+use crate::state::{RestorePoint, Sources};
 
 pub(super) fn sources(ctx: &NodeContext, deps: &EpochVector) -> Sources {
     let mut sources = Sources::default();
@@ -28,33 +32,56 @@ pub(super) struct Provenance {
     confirmed: BTreeMap<(Origin, u64), Index>,
     lookup: Option<(Ticket, Claim)>,
     /// The regions that have admitted another history of some origin.
-    disagreeing: BTreeSet<Origin>,
+    disagreeing: BTreeMap<Origin, Disagreement>,
+}
+
+#[derive(Debug)]
+struct Disagreement {
+    claim: Claim,
+    is_reported: bool,
 }
 
 /// That `region` holds the record at `position` in the epoch lane of `origin`.
 #[derive(Clone, Copy, Debug)]
 struct Claim {
     region: Origin,
+    /// That of the first admission which rests on it.
+    epoch: Epoch,
     origin: Origin,
     position: Position,
 }
 
 impl Provenance {
     /// The newest epoch of the remote region that has no doubtful source before it. It begins to
-    /// look into the first doubt.
-    pub fn limit(&mut self, ctx: &mut NodeContext, remote: &RemoteAdmissions) -> Epoch {
+    /// look into the first doubt. `restores` are those of that region's stream.
+    pub fn limit(
+        &mut self,
+        ctx: &mut NodeContext,
+        remote: &RemoteAdmissions,
+        restores: &[RestorePoint],
+    ) -> Epoch {
+        let region = remote.origin();
+        // A restore keeps the admission that closed its cut.
+        let is_restored = |epoch: Epoch| restores.last().is_some_and(|it| epoch.0 <= it.cut.0 + 1);
+        if self.disagreeing.get(&region).is_some_and(|it| is_restored(it.claim.epoch)) {
+            self.disagreeing.remove(&region);
+            ctx.known.regions.record_disagreement(region, None);
+        }
+        if !(restores.is_empty() && ctx.known.regions.is_restored(region)) {
+            self.report_disagreement(ctx, region);
+        }
+        let to_check = || remote.sources().filter(|(epoch, _)| !is_restored(*epoch));
         loop {
-            let doubts =
-                remote.sources().flat_map(|(epoch, sources)| sources.iter().map(move |it| (*epoch, it)));
+            let doubts = to_check().flat_map(|(epoch, sources)| sources.iter().map(move |it| (*epoch, it)));
             let Some((epoch, (origin, first))) =
                 { doubts }.find(|(_, (origin, position))| !self.is_confirmed(ctx, *origin, *position))
             else {
                 return Epoch(u64::MAX);
             };
             // To confirm a block's last source confirms all those before it.
-            let alike = remote.sources().map(|(_, sources)| sources[origin]);
+            let alike = to_check().map(|(_, sources)| sources[origin]);
             let position = alike.filter(|it| block(*it) == block(first)).fold(first, Position::max);
-            self.investigate(ctx, Claim { region: remote.origin(), origin, position });
+            self.investigate(ctx, Claim { region, epoch, origin, position });
             if !self.is_confirmed(ctx, origin, first) {
                 return Epoch(epoch.0 - 1);
             }
@@ -67,10 +94,10 @@ impl Provenance {
     }
 
     fn investigate(&mut self, ctx: &mut NodeContext, claim: Claim) {
-        let Claim { region, origin, position } = claim;
+        let Claim { region, origin, position, .. } = claim;
         let stream = Stream { lane: ctx.setup.layout.epoch_lane(), origin };
         let ours = ctx.store.tip(stream).position;
-        if self.lookup.is_some() || self.disagreeing.contains(&region) {
+        if self.lookup.is_some() || self.disagreeing.contains_key(&region) {
             // The answer is on its way, or has been given.
         } else if position.index <= ours.index {
             let (seek, want) =
@@ -118,14 +145,21 @@ impl Provenance {
         }
     }
 
-    fn disagree(&mut self, ctx: &mut NodeContext, Claim { region, origin, position }: Claim) {
+    fn disagree(&mut self, ctx: &mut NodeContext, claim: Claim) {
         reached!("a region had admitted another history");
+        self.disagreeing.insert(claim.region, Disagreement { claim, is_reported: false });
+        if claim.origin == ctx.setup.origin {
+            ctx.known.remote_copies.record(ctx.setup.layout.epoch_lane(), claim.region, claim.position);
+        }
+    }
+
+    fn report_disagreement(&mut self, ctx: &mut NodeContext, region: Origin) {
+        let Some(news) = self.disagreeing.get_mut(&region).filter(|it| !it.is_reported) else { return };
+        news.is_reported = true;
+        let origin = news.claim.origin;
         tracing::error!(%region, %origin, "a region has admitted another history of an origin than we hold");
-        self.disagreeing.insert(region);
-        if origin == ctx.setup.origin {
-            ctx.known.remote_copies.record(ctx.setup.layout.epoch_lane(), region, position);
-        } else {
-            ctx.known.regions.record_disagreement(region, origin);
+        if origin != ctx.setup.origin {
+            ctx.known.regions.record_disagreement(region, Some(origin));
         }
     }
 }
