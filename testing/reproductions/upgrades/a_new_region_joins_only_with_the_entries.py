@@ -4,6 +4,7 @@ Words choose what else happens: `trim`, `retention`, `retired` (east, which wrot
 `alone` (there is no far), `split`, `restart`, `load`.
 """
 import os
+import re
 import shutil
 import sys
 import time
@@ -84,8 +85,12 @@ def case(folder):
         return not cluster.run("read", "--topic", "orders", "--from", "end", "--region", "south", "--timeout", "1s").returncode
 
     background(faults)
-    deadline = time.monotonic() + 22
+    # The links share one rate, which a relayed record pays twice. So the time runs from when south last had more.
+    deadline, most = time.monotonic() + 22, 0
     while not serves():
+        found = re.search(r"^south: .*, (\d+) entries", cluster.run("status").stdout, re.MULTILINE)
+        if found and int(found[1]) > most:
+            deadline, most = time.monotonic() + 22, int(found[1])
         if time.monotonic() > deadline:
             say(cluster.run("status").stdout)
             cluster.cut()

@@ -5,6 +5,9 @@
 //!         state: a batch names its whole path, and answers come back along it.
 //! Gauge:  `sennit status` names each node that cannot reach a region directly.
 //!
+//! A third region usually serves its own copy, and relays no message. But a region that is added must hear from each older
+//! one what it has trimmed, which no other can say. So a third region's node is its last way to an older region.
+//!
 //! See journal/292.
 
 use std::collections::BTreeMap;
@@ -44,6 +47,7 @@ struct Peer {
     /// The shortest, and the latest.
     round_trips: Option<(Duration, Duration)>,
     reaches: Vec<(NodeId, Option<NodeId>)>,
+    reaches_sought: Vec<NodeId>,
     offers: Option<Vec<Offer>>,
     /// When its offers last came through relays.
     relayed: Option<Time>,
@@ -60,6 +64,10 @@ impl Peer {
     fn answers(&self, now: Time) -> bool {
         self.has_answered && !self.is_silent(now)
     }
+
+    fn is_fresh(&self, now: Time) -> bool {
+        self.has_answered && now - self.heard < REGION_PING_INTERVAL * 3 / 2
+    }
 }
 
 /// What a node is known to have of a stream.
@@ -72,7 +80,7 @@ pub(crate) enum Stock {
 
 impl Paths {
     pub fn record_ping(&mut self, now: Time, node: NodeId, region: Origin, is_neighbour: bool) {
-        let (round_trips, reaches, offers) = Default::default();
+        let (round_trips, reaches, reaches_sought, offers) = Default::default();
         let new = Peer {
             region,
             is_neighbour,
@@ -82,6 +90,7 @@ impl Paths {
             delivered: now,
             round_trips,
             reaches,
+            reaches_sought,
             offers,
             relayed: None,
         };
@@ -99,6 +108,7 @@ impl Paths {
         peer.round_trips = Some((peer.round_trips.map_or(took, |(shortest, _)| shortest.min(took)), took));
         (peer.heard, peer.has_answered) = (now, true);
         (peer.reaches, peer.offers) = (advert.reaches, Some(advert.offers));
+        peer.reaches_sought = advert.reaches_sought;
     }
 
     /// It says nothing of the direct path.
@@ -112,6 +122,7 @@ impl Paths {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.answers(now)) {
             (peer.heard, peer.has_answered, peer.offers) = (now, true, None);
             peer.reaches.clear();
+            peer.reaches_sought.clear();
         }
     }
 
@@ -141,6 +152,14 @@ impl Paths {
 
     /// The shortest path that works. A node that has yet to be tried is taken to answer.
     pub fn relays_to(&self, now: Time, node: NodeId) -> Option<Relays> {
+        self.near_relays_to(now, node).or_else(|| {
+            let is_open = |peer: &Peer| peer.answers(now) && peer.reaches_sought.contains(&node);
+            self.peers.iter().find(|(_, peer)| is_open(peer)).map(|(relay, _)| [Some(*relay), None])
+        })
+    }
+
+    /// The same, with no relay in a third region.
+    pub fn near_relays_to(&self, now: Time, node: NodeId) -> Option<Relays> {
         let Some(target) = self.peers.get(&node) else { return Some(Relays::default()) };
         if !target.is_silent(now) {
             return Some(self.detours.get(&node).copied().unwrap_or_default());
@@ -184,9 +203,8 @@ impl Paths {
 
     /// The nodes that have answered this one's last ping. A neighbour is also told of those that they reach in their regions.
     pub fn reaches(&self, now: Time, is_for_neighbour: bool) -> Vec<(NodeId, Option<NodeId>)> {
-        let is_fresh = |peer: &Peer| peer.has_answered && now - peer.heard < REGION_PING_INTERVAL * 3 / 2;
         let fresh =
-            || self.peers.iter().filter(|(_, it)| is_fresh(it) && it.is_neighbour != is_for_neighbour);
+            || self.peers.iter().filter(|(_, it)| it.is_fresh(now) && it.is_neighbour != is_for_neighbour);
         let mut reaches = BTreeMap::from_iter(fresh().map(|(node, _)| (*node, None)));
         if is_for_neighbour {
             for (relay, peer) in fresh() {
@@ -196,6 +214,12 @@ impl Paths {
             }
         }
         reaches.into_iter().collect()
+    }
+
+    /// The nodes of these regions that have answered this one's last ping.
+    pub fn reaches_in(&self, now: Time, regions: &[Origin]) -> Vec<NodeId> {
+        let reached = self.peers.iter().filter(|(_, it)| it.is_fresh(now) && regions.contains(&it.region));
+        reached.map(|(node, _)| *node).collect()
     }
 
     pub fn record_request(&mut self, receiver: NodeId, back: Relays) {

@@ -6,7 +6,7 @@ use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes
 
 use super::{NodeContext, Paths, Relays};
 use crate::messages::{Advert, Message, Referral, RegionPing, RegionPong, ShippingMessage};
-use crate::state::{Placement, RegionUuids};
+use crate::state::{Placement, RegionUuids, bit};
 use crate::timeouts::{
     REGION_PING_INTERVAL, REGION_PING_TIMEOUT, REGION_STABLE_DELAY, REGION_UNREACHABLE_TIMEOUT,
     REGION_WRITE_OFF_DELAY,
@@ -173,7 +173,9 @@ impl RemoteRegions {
         };
         let reached_nearby = unreachable.iter().copied().filter(is_reached_nearby).collect();
         let (origin, nanos) = (ctx.setup.origin, ctx.now.0);
-        let ping = RegionPing { origin, caller, known_routes, unreachable, reached_nearby, nanos };
+        let is_sought = |it: &Origin| ctx.map.elders & bit(*it) != 0 && region != origin && region != *it;
+        let sought = unreachable.iter().copied().filter(is_sought).collect();
+        let ping = RegionPing { origin, caller, known_routes, unreachable, reached_nearby, sought, nanos };
         ctx.known.regions.paths.record_ping(ctx.now, to, region, region == ctx.setup.origin);
         // A gateway may then have to choose between third regions that only relays reach, and must know what each has.
         if ping.unreachable.len() > 1
@@ -211,7 +213,7 @@ impl RemoteRegions {
     }
 
     pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, back: Relays, ping: RegionPing) {
-        let RegionPing { origin, caller, known_routes, unreachable, reached_nearby, nanos } = ping;
+        let RegionPing { origin, caller, known_routes, unreachable, reached_nearby, sought, nanos } = ping;
         if caller.id == from {
             ctx.learn_address(origin, &caller);
         }
@@ -228,9 +230,13 @@ impl RemoteRegions {
         // A region that has yet to be compared with this one is offered no entries.
         let is_compared = ctx.may_exchange_with(origin);
         let offers = paths.offers.iter().filter(|offer| is_compared || offer.is_new()).copied().collect();
-        let advert =
-            Advert { ping_nanos: nanos, reaches: paths.reaches(ctx.now, origin == ctx.setup.origin), offers };
-        Self::send_pong(ctx, from, back, known_routes, &unreachable, Some(advert));
+        let (reaches, reaches_sought) =
+            (paths.reaches(ctx.now, origin == ctx.setup.origin), paths.reaches_in(ctx.now, &sought));
+        let advert = Advert { ping_nanos: nanos, reaches, reaches_sought, offers };
+        let wants_routes = |it: &Origin| ctx.map.nodes.contains_key(&from) || sought.contains(it);
+        let referrals =
+            unreachable.iter().filter_map(|it| Self::referral(ctx, *it, wants_routes(it))).collect();
+        Self::send_pong(ctx, from, back, known_routes, referrals, Some(advert));
     }
 
     /// Tells the other regions that lanes have moved. They may be pinging and pulling from a node that has been cut
@@ -239,7 +245,7 @@ impl RemoteRegions {
         let reachable =
             ctx.remote_origins().filter(|origin| ctx.known.regions.is_reachable(ctx.now, *origin));
         for node in reachable.flat_map(|origin| ctx.known.regions.nodes(origin)).collect::<Vec<_>>() {
-            Self::send_pong(ctx, node, Relays::default(), (0, 0), &[], None);
+            Self::send_pong(ctx, node, Relays::default(), (0, 0), Vec::new(), None);
         }
     }
 
@@ -248,7 +254,7 @@ impl RemoteRegions {
         to: NodeId,
         relays: Relays,
         known_routes: (u64, u64),
-        unreachable: &[Origin],
+        referrals: Vec<Referral>,
         advert: Option<Advert>,
     ) {
         // Until a lane has committed something, a power cut could make the region forget its region UUID.
@@ -261,7 +267,7 @@ impl RemoteRegions {
                 deps: admitted_by(ctx, ctx.setup.origin),
                 routes,
                 retired: ctx.map.retired.clone(),
-                referrals: unreachable.iter().filter_map(|it| Self::referral(ctx, *it, to)).collect(),
+                referrals,
                 advert,
             };
             let pong = ShippingMessage::Pong(Box::new(answer));
@@ -272,12 +278,12 @@ impl RemoteRegions {
         }
     }
 
-    fn referral(ctx: &NodeContext, origin: Origin, to: NodeId) -> Option<Referral> {
+    fn referral(ctx: &NodeContext, origin: Origin, wants_routes: bool) -> Option<Referral> {
         let region = ctx.known.regions.regions.get(&origin)?;
         let is_current = region.is_reachable(ctx.now) && !region.routes.nodes.is_empty();
         let nodes =
             if is_current { region.routes.nodes.clone() } else { ctx.known_nodes(origin).cloned().collect() };
-        let routes = (is_current && ctx.map.nodes.contains_key(&to)).then(|| region.routes.clone());
+        let routes = (is_current && wants_routes).then(|| region.routes.clone());
         Some(Referral { origin, nodes, is_current, deps: Self::known_admitted(ctx, origin), routes })
     }
 

@@ -132,6 +132,8 @@ pub(crate) struct Advert {
     pub ping_nanos: u64,
     /// The nodes that it can relay to, each with the second relay if it needs one.
     pub reaches: Vec<(NodeId, Option<NodeId>)>,
+    /// The nodes that it reaches in the regions that the caller [seeks](RegionPing::sought).
+    pub reaches_sought: Vec<NodeId>,
     pub offers: Vec<Offer>,
 }
 
@@ -160,6 +162,8 @@ pub struct RegionPing {
     pub unreachable: Vec<Origin>,
     /// Those of them that another node of its region reaches.
     pub reached_nearby: Vec<Origin>,
+    /// Those of them that were founded before its own, to which a third region is asked to relay.
+    pub sought: Vec<Origin>,
     /// The caller's clock, for the answer to repeat.
     pub nanos: u64,
 }
@@ -187,7 +191,7 @@ pub(crate) struct Referral {
     pub is_current: bool,
     /// What that region is known to have admitted.
     pub deps: EpochVector,
-    /// For a neighbour, which can pull from there through the sender.
+    /// For a neighbour or a node that seeks the region, which can pull from there through the sender.
     pub routes: Option<Routes>,
 }
 

@@ -126,9 +126,11 @@ impl Sources {
                     role != Role::Peer && in_use.is_none_or(|_| role == Role::Steady || is_promising)
                 }
             };
+            let is_through_third = paths.near_relays_to(now, node).is_none();
             let rank = Rank {
                 role,
-                is_second_best: region != ctx.setup.origin && (region == stream.origin) == avoids_origin,
+                is_second_best: is_through_third
+                    || region != ctx.setup.origin && (region == stream.origin) == avoids_origin,
                 is_relayed: region != ctx.setup.origin && !paths.answers(now, node),
             };
             let is_useful =

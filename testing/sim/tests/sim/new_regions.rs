@@ -79,6 +79,14 @@ fn replace_members(world: &mut World) {
 }
 
 fn add_region(world: &mut World, cut_off_from: Option<Origin>) -> Origin {
+    let new = start_region(world, cut_off_from);
+    world.mend_all();
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    new
+}
+
+fn start_region(world: &mut World, cut_off_from: Option<Origin>) -> Origin {
     let old = Vec::from_iter(world.all_nodes().filter(|node| world.server(*node).is_some()));
     let new = world.add_region();
     for one in cut_off_from.map_or(Vec::new(), |region| world.nodes_of(region)) {
@@ -93,9 +101,6 @@ fn add_region(world: &mut World, cut_off_from: Option<Origin>) -> Origin {
     old.iter().for_each(|node| world.crash(*node));
     old.iter().for_each(|node| world.start(*node));
     world.run_for(25 * SECOND);
-    world.mend_all();
-    world.clear_filter();
-    world.run_for(5 * SECOND);
     new
 }
 
@@ -195,6 +200,40 @@ fn a_new_region_gets_from_a_third_a_shard_that_its_origin_has_trimmed() {
     trim(&mut world, EAST, &[1]);
     let new = add_region(&mut world, Some(WEST));
     assert_eq!(world.replay(new, &[1]), entries);
+}
+
+/// Adds a region that never reaches this older one, and waits until it serves topics.
+fn join_round_a_cut(world: &mut World, cut_off_from: Origin) -> Origin {
+    let new = start_region(world, Some(cut_off_from));
+    let process = world.new_process(new);
+    let client = process.client();
+    world.block_on(&process, async move { client.topics().await.map(drop) }).expect("it has joined");
+    new
+}
+
+/// BUG-3852.
+#[test]
+fn a_new_region_gets_through_a_third_the_shards_that_only_an_unreachable_one_has() {
+    for (trimmed_in, cut_off_from) in [(EAST, WEST), (WEST, EAST)] {
+        let (mut world, _) = cluster(&[3, 3, 3]);
+        fill(&mut world, 2);
+        let entries = fill(&mut world, 1);
+        trim(&mut world, trimmed_in, &[1, 2]);
+        trim(&mut world, cut_off_from, &[2]);
+        let new = join_round_a_cut(&mut world, cut_off_from);
+        assert_eq!(world.replay(new, &[1]), entries);
+    }
+}
+
+/// BUG-3852.
+#[test]
+fn a_new_region_hears_through_a_third_what_an_unreachable_origin_retains() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    expire(&mut world, EAST);
+    let entries = append(&mut world);
+    expire(&mut world, WEST);
+    let new = join_round_a_cut(&mut world, EAST);
+    assert_eq!(read(&mut world, new, Start::Oldest), Ok(entries));
 }
 
 /// BUG-2651. Shards 1 and 2 share their records. Of shard 0, both survivors have trimmed a part, and one has trimmed all.
