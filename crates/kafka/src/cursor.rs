@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::failure::Failure;
-use crate::read_ahead::{ReadAhead, Span};
+use crate::read_ahead::{Opening, ReadAhead};
 use crate::source::Source;
 use crate::window::{ConsumerId, Ending, Window};
 
@@ -32,6 +32,7 @@ struct ReadersKey {
     is_merged: bool,
     consumed: Option<Bytes>,
     restorer: Option<String>,
+    overrule_mark: u64,
 }
 
 /// Readers that give the same records, oldest first.
@@ -55,19 +56,20 @@ impl Cursor {
         readers: Rc<Readers>,
         session: Session,
         source: Source,
-        span @ Span { offset, .. }: Span,
+        opening: Opening,
         _permit: Permit,
     ) -> Result<Self, Failure> {
-        let token = caller.credentials.authorization.fingerprint;
+        let (token, offset) = (caller.credentials.authorization.fingerprint, opening.span.offset);
         let key = ReadersKey {
             token,
             shards: source.shards.clone(),
             is_merged: source.is_merged(),
             consumed: source.consumed.as_ref().map(Wire::to_bytes),
             restorer: source.changelog.as_ref().map(|it| it.instance.clone()),
+            overrule_mark: opening.offsets.overrule_mark(),
         };
         let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);
-        let reader = Rc::new(ReadAhead::open(session, source, span, memory, principal).await?);
+        let reader = Rc::new(ReadAhead::open(session, source, opening, memory, principal).await?);
         let (id, least_end) =
             (reader.shared.window.borrow_mut().add_consumer(offset), reader.shared.end.get());
         let siblings = readers.0.borrow_mut().entry(key.clone()).or_default().clone();

@@ -26,7 +26,8 @@ use crate::failure::Failure;
 use crate::fetched::{self, Fetched, size_of_all};
 use crate::frame::{Frame, Request};
 use crate::group::{Changelog, consumed_by, group_named_by};
-use crate::read_ahead::{Span, in_background};
+use crate::offset_map::OffsetMap;
+use crate::read_ahead::{Opening, Span, in_background};
 use crate::source::Source;
 
 const MAX_ANSWER_BYTES: usize = 8 << 20;
@@ -257,8 +258,9 @@ fn open(
     let (caller, readers, client_id) = (caller.clone(), readers.clone(), client_id.clone());
     let found = in_background(async move {
         let mut source = Source::find_at(&client, &topic, index, offset).await?;
+        let deleted = || Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's");
         if offset < source.base {
-            return Err(Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's"));
+            return Err(deleted());
         }
         source.changelog = Changelog::of(&caller.broker, &client_id, &topic);
         if let Some(group) = group_named_by(&client_id) {
@@ -266,9 +268,16 @@ fn open(
             source.consumed = consumed_by(&caller, &client, group, &partition, offset).await?;
         }
         let session = client.session();
-        let span = Span { offset, end: source.base + session.end_offset(source.sets()).await? };
-        let open =
-            async move { Cursor::open(&caller, readers, session, source, span, permit).await.map(Box::new) };
+        let locate = async |offsets: &OffsetMap| {
+            let end = offsets.after(session.end_offset(source.sets()).await?);
+            let next = source.resume_at(&session, offsets, offset).await?;
+            Ok(next.map(|next| Opening { span: Span { offset, end }, next, offsets: offsets.clone() }))
+        };
+        let opening = source.with_offsets(&client, locate).await?.ok_or_else(deleted)?;
+        let span = opening.span;
+        let open = async move {
+            Cursor::open(&caller, readers, session, source, opening, permit).await.map(Box::new)
+        };
         Ok((span, in_background(open)))
     });
     Ok(FeedState::FindingEnd { offset, found })

@@ -14,6 +14,7 @@
 //! | `contact` | Is this broker in touch with its region? |
 //! | `broker` | What do all connections share, and who is calling? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
+//! | `offset_map` | Which of Kafka's offsets stands for one of the log's? |
 //! | `in_flight` | Is a producer held back by its own limit? |
 //! | `produce` | How does a batch become entries? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
@@ -47,6 +48,7 @@ mod in_flight;
 mod legacy;
 mod list_offsets;
 mod metadata;
+mod offset_map;
 mod partition;
 mod presence;
 mod produce;

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::offset_map::OffsetMap;
 use crate::read_ahead::timestamp_ms;
 use crate::source::Source;
 use crate::time_index::TimeIndexes;
@@ -74,15 +75,26 @@ async fn find(
     asked: &ListOffsetsPartition,
 ) -> Result<ListOffsetsPartitionResponse, Failure> {
     let source = Source::find(client, topic, asked.partition_index).await?;
-    let shards = source.sets();
     let (session, nothing) = (client.session(), ListOffsetsPartitionResponse::default());
     match asked.timestamp {
-        LATEST => Ok(nothing.with_offset((source.base + session.end_offset(shards).await?) as i64)),
-        EARLIEST => Ok(nothing.with_offset((source.base + source.oldest_offset(&session).await?) as i64)),
+        LATEST | EARLIEST => {
+            let look_up = async |offsets: &OffsetMap| {
+                let end = match asked.timestamp {
+                    LATEST => session.end_offset(source.sets()).await?,
+                    _ => source.oldest_offset(&session).await?,
+                };
+                Ok(offsets.after(end))
+            };
+            Ok(nothing.with_offset(source.with_offsets(client, look_up).await? as i64))
+        }
         ..0 => Err(Failure::new(ResponseError::UnsupportedVersion, "that kind of offset is not supported")),
         ms => {
+            let search = async |offsets: &OffsetMap| {
+                let found = indexes.first_since(&session, &source, ms).await?;
+                Ok(found.map(|it| (offsets.of_record(it.offsets.start), timestamp_ms(&it.entry))))
+            };
             for _ in 0..MAX_ATTEMPTS {
-                match indexes.first_since(&session, &source, ms).await {
+                match source.with_offsets(client, &search).await {
                     Err(ReadError::Trimmed { .. } | ReadError::NoSuchOffset { .. }) => {}
                     // Clients take a fetch's code for this to mean that no record is so late (BUG-3702).
                     Err(error @ ReadError::Uncounted(_)) => {
@@ -91,9 +103,8 @@ async fn find(
                         return Err(failure);
                     }
                     found => {
-                        let Some(found) = found? else { return Ok(nothing) };
-                        let offset = (source.base + found.offsets.start) as i64;
-                        return Ok(nothing.with_offset(offset).with_timestamp(timestamp_ms(&found.entry)));
+                        let Some((offset, ms)) = found? else { return Ok(nothing) };
+                        return Ok(nothing.with_offset(offset as i64).with_timestamp(ms));
                     }
                 }
             }

@@ -24,6 +24,7 @@ use crate::compression::decompress;
 use crate::failure::Failure;
 use crate::frame::{Answer, Frame, Request};
 use crate::in_flight::Streak;
+use crate::offset_map::holes_before;
 use crate::partition::{Partition, offset_base};
 use crate::source::is_merged;
 use crate::unacknowledged::{Noted, Unacknowledged};
@@ -326,7 +327,10 @@ async fn finish_topic(
                 if let Some(batch) = noted {
                     unacknowledged.acknowledge(batch);
                 }
-                let offset = if let [only] = &receipts[..] { only.known_offset() } else { None };
+                let offset = match &receipts[..] {
+                    [only] if session.client().overrule_mark() == 0 => only.known_offset(),
+                    _ => None,
+                };
                 if offset.is_none() {
                     lookups.push(base_offset(session, receipts).map(move |offset| (position, base, offset)));
                 }
@@ -382,10 +386,15 @@ async fn receipts(
 async fn base_offset(session: &Session, receipts: Vec<RunReceipt>) -> Option<u64> {
     let (mut bases, mut earlier_entries) = (Vec::new(), 0);
     for receipt in &receipts {
-        let offset = session.offset_of_run(receipt).await.ok().flatten();
+        let offset = offset_of_run(session, receipt).await;
         bases.push(offset.and_then(|offset| offset.checked_sub(earlier_entries)));
         earlier_entries += u64::from(receipt.entries);
     }
     bases.dedup();
     if let [base] = bases[..] { base } else { None }
+}
+
+async fn offset_of_run(session: &Session, receipt: &RunReceipt) -> Option<u64> {
+    let offset = session.offset_of_run(receipt).await.ok()??;
+    Some(offset + holes_before(session.client(), receipt.shard, receipt.first?).await.ok()?)
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, RemoteHandle};
 use kafka_protocol::ResponseError;
-use sennit::{Bookmark, Entry, Gaps, ReadError, Reader, Session, Start, Until};
+use sennit::{Bookmark, Client, Entry, Gaps, ReadError, Reader, Session, Start, Until};
 use sennit_gateway::{Holder, Permit, Pool};
 use sennit_wire::Principal;
 use tokio::sync::Notify;
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::batch::BatchWriter;
 use crate::failure::Failure;
+use crate::offset_map::OffsetMap;
 use crate::source::Source;
 use crate::window::{Ending, Firsts, Window};
 
@@ -62,6 +63,14 @@ pub struct Span {
     pub end: u64,
 }
 
+/// What a reader is opened with.
+pub struct Opening {
+    pub span: Span,
+    /// The log's offset of its first record.
+    pub next: u64,
+    pub offsets: OffsetMap,
+}
+
 /// What the task and its consumers both use.
 pub struct Shared {
     pub window: RefCell<Window>,
@@ -73,7 +82,11 @@ pub struct Shared {
 
 struct Filler {
     shared: Rc<Shared>,
+    client: Client,
     source: Source,
+    offsets: OffsetMap,
+    /// The log's offset of the next record.
+    next: u64,
     end_at_opening: u64,
     memory: Arc<Pool>,
     holder: Holder,
@@ -87,7 +100,7 @@ pub struct Numbering {
     /// So many records come first that are not wanted. A reader cannot start among the offsets of one atomic entry.
     pub unwanted: u64,
     gaps: Option<Gaps>,
-    /// The first gap that the window has yet to pass, in Kafka's offsets, once that has been asked for.
+    /// The first gap that the window has yet to pass, once that has been asked for.
     next_gap: Option<Range<u64>>,
 }
 
@@ -101,25 +114,27 @@ impl ReadAhead {
     pub async fn open(
         session: Session,
         source: Source,
-        Span { offset, end }: Span,
+        Opening { span: Span { offset, end }, next, offsets }: Opening,
         memory: Arc<Pool>,
         principal: Principal,
     ) -> Result<Self, ReadError> {
         let (abort, eviction) = AbortHandle::new_pair();
         let (holder, shards) = (Holder { principal, abort }, source.sets());
-        let base = source.base;
         let reservation = match offset < end {
             true => Some(Reservation::new(memory.acquire(&holder, RESERVATION_BYTES).await)),
             false => None,
         };
         let opened_at = Instant::now();
-        let (reader, numbering) = read_from(&session, &source, offset, Until::Forever).await?;
+        let (reader, numbering) = read_from(&session, &source, next, Until::Forever).await?;
         let (start, own_session) = (reader.bookmark(), session.clone());
         let window = Window::starting_at(offset).into();
         let shared = Rc::new(Shared { window, end: end.into(), taken: Notify::new() });
         let mut filler = Filler {
             shared: shared.clone(),
+            client: session.client().clone(),
             source,
+            offsets: offsets.clone(),
+            next,
             end_at_opening: end,
             memory,
             holder,
@@ -132,9 +147,11 @@ impl ReadAhead {
             let refresh_end = async {
                 loop {
                     tokio::join!(sleep(END_INTERVAL), shared.taken.notified());
-                    shared.end.set(
-                        session.end_offset(shards.clone()).await.map_or(shared.end.get(), |end| base + end),
-                    );
+                    let end = session.end_offset(shards.clone()).await;
+                    if !offsets.is_current(session.client()) {
+                        return;
+                    }
+                    shared.end.set(end.map_or(shared.end.get(), |end| offsets.after(end)));
                 }
             };
             tokio::select! {
@@ -216,7 +233,9 @@ impl Filler {
     }
 
     async fn take(&mut self, entries: Result<&[Entry], ReadError>) {
-        if let Err(failure) = async { self.try_take(entries?).await }.await {
+        if !self.offsets.is_current(&self.client) {
+            self.shared.window.borrow_mut().end(Ending::Displaced);
+        } else if let Err(failure) = async { self.try_take(entries?).await }.await {
             self.shared.window.borrow_mut().end(Ending::Failed(failure));
         }
     }
@@ -231,27 +250,27 @@ impl Filler {
 
     /// A batch begins after each gap, as it does after records that Kafka has compacted away.
     async fn encode_around_gaps(&mut self, mut entries: &[Entry]) -> Result<(), ReadError> {
-        let mut offset = self.shared.window.borrow().next_offset();
-        while let Some(gap) = self.numbering.next_gap(self.source.base).await? {
+        while let Some(gap) = self.numbering.next_gap().await? {
             let before;
-            (before, entries) = entries.split_at(entries.len().min((gap.start - offset) as usize));
-            self.encode(before, offset)?;
-            let is_at_end = offset + before.len() as u64 == gap.start && gap.end >= self.end_at_opening;
+            (before, entries) = entries.split_at(entries.len().min((gap.start - self.next) as usize));
+            self.encode(before)?;
+            let gap_end = self.offsets.after(gap.end);
+            let is_at_end = self.next == gap.start && gap_end >= self.end_at_opening;
             if is_at_end {
                 // No record may follow, so an empty batch brings consumers to the end.
-                let mut batch = BatchWriter::new(gap.end - 1, 0);
+                let mut batch = BatchWriter::new(gap_end - 1, 0);
                 batch.leave_out();
                 self.shared.window.borrow_mut().push(batch, Firsts::default());
             } else if entries.is_empty() {
                 return Ok(());
             }
-            (offset, self.numbering.next_gap) = (gap.end, None);
+            (self.next, self.numbering.next_gap) = (gap.end, None);
         }
-        self.encode(entries, offset)
+        self.encode(entries)
     }
 
-    /// Gives the entries consecutive offsets from `first` on. An atomic entry becomes a record for each of its shards in the source.
-    fn encode(&mut self, entries: &[Entry], first: u64) -> Result<(), ReadError> {
+    /// Gives the entries the next offsets. An atomic entry becomes a record for each of its shards in the source.
+    fn encode(&mut self, entries: &[Entry]) -> Result<(), ReadError> {
         let unwanted = &mut self.numbering.unwanted;
         let mut window = self.shared.window.borrow_mut();
         let mut left_bytes: usize = entries.iter().map(size_of_record).sum();
@@ -264,9 +283,14 @@ impl Filler {
                     *unwanted -= 1;
                     continue;
                 }
-                if let Some(full) =
-                    open.take_if(|batch| batch.size() + bytes > BATCH_BYTES || !batch.suits(timestamp_ms))
-                {
+                let offset = self.offsets.of_record(self.next);
+                self.next += 1;
+                let fits = |batch: &BatchWriter| {
+                    batch.size() + bytes <= BATCH_BYTES
+                        && batch.suits(timestamp_ms)
+                        && batch.next_offset() == offset
+                };
+                if let Some(full) = open.take_if(|batch| !fits(batch)) {
                     window.push(full, std::mem::take(&mut firsts));
                 }
                 firsts.note(shard, entry.stamp);
@@ -276,9 +300,7 @@ impl Filler {
                 if let Some(label) = &label {
                     record.headers.push((SOURCE_HEADER, Some(label.as_bytes())));
                 }
-                let begin = || {
-                    BatchWriter::new(window.next_offset().max(first), left_bytes.min(BATCH_BYTES).max(bytes))
-                };
+                let begin = || BatchWriter::new(offset, left_bytes.min(BATCH_BYTES).max(bytes));
                 let batch = open.get_or_insert_with(begin);
                 match self.source.leaves_out(shard, entry.stamp) {
                     true => batch.leave_out(),
@@ -296,16 +318,16 @@ impl Filler {
 
 impl Numbering {
     /// The first offset from this one on that is in no gap.
-    pub async fn pass_gaps(&mut self, base: u64, mut offset: u64) -> Result<u64, ReadError> {
-        while let Some(gap) = self.next_gap(base).await?.filter(|gap| gap.start <= offset) {
+    pub async fn pass_gaps(&mut self, mut offset: u64) -> Result<u64, ReadError> {
+        while let Some(gap) = self.next_gap().await?.filter(|gap| gap.start <= offset) {
             (offset, self.next_gap) = (offset.max(gap.end), None);
         }
         Ok(offset)
     }
 
-    async fn next_gap(&mut self, base: u64) -> Result<Option<Range<u64>>, ReadError> {
+    async fn next_gap(&mut self) -> Result<Option<Range<u64>>, ReadError> {
         if let (Some(gaps), None) = (&mut self.gaps, &self.next_gap) {
-            self.next_gap = gaps.next().await?.map(|gap| base + gap.start..base + gap.end);
+            self.next_gap = gaps.next().await?;
         }
         Ok(self.next_gap.clone())
     }
@@ -317,6 +339,7 @@ impl Reservation {
     }
 }
 
+/// The offset is the log's.
 pub async fn read_from(
     session: &Session,
     source: &Source,
@@ -324,13 +347,13 @@ pub async fn read_from(
     until: Until,
 ) -> Result<(Reader, Numbering), ReadError> {
     if !source.is_merged() {
-        let (bookmark, gaps) = session.resume_at(source.shards[0], offset - source.base).await?;
+        let (bookmark, gaps) = session.resume_at(source.shards[0], offset).await?;
         let reader = session.read(source.sets(), Start::Bookmark(bookmark), until).await?;
         return Ok((reader, Numbering { gaps, ..Numbering::default() }));
     }
     let (max_early, mut early) = (source.offsets_per_entry() - 1, 0);
     loop {
-        match session.read(source.sets(), Start::Offset(offset - source.base - early), until).await {
+        match session.read(source.sets(), Start::Offset(offset - early), until).await {
             Err(ReadError::NoSuchOffset { offset, first, end })
                 if early < max_early && first < offset && offset < end =>
             {

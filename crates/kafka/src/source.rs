@@ -10,6 +10,7 @@ use sennit_wire::{MAX_ENTRY_SHARDS, MERGED_PREFIX};
 
 use crate::failure::Failure;
 use crate::group::Changelog;
+use crate::offset_map::{LogOffset, OffsetMap};
 use crate::partition::{Partition, find_topic, offset_base};
 
 pub struct Source {
@@ -30,6 +31,11 @@ pub fn is_merged(name: &str) -> bool {
 }
 
 impl Source {
+    pub fn of(Partition { topic, shard }: Partition) -> Self {
+        let base = offset_base(&topic);
+        Self { shards: vec![shard], base, merged: Vec::new(), consumed: None, changelog: None }
+    }
+
     pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
         Self::find_at(client, name, index, 0).await
     }
@@ -37,16 +43,7 @@ impl Source {
     /// For a caller that has an offset. Another broker may have given that, for a topic which this one has yet to hear of.
     pub async fn find_at(client: &Client, name: &str, index: i32, offset: u64) -> Result<Self, Failure> {
         if !is_merged(name) {
-            let Partition { topic, shard } =
-                Partition::of(find_topic(client, name, index, offset).await?, index)?;
-            let base = offset_base(&topic);
-            return Ok(Self {
-                shards: vec![shard],
-                base,
-                merged: Vec::new(),
-                consumed: None,
-                changelog: None,
-            });
+            return Ok(Self::of(Partition::of(find_topic(client, name, index, offset).await?, index)?));
         }
         if index != 0 {
             return Err(TopicError::NoSuchShard { name: name.into(), shards: 1 }.into());
@@ -85,6 +82,40 @@ impl Source {
         match self.is_merged() {
             true => self.merged.iter().map(ShardSet::from).collect(),
             false => vec![self.shards[0].into()],
+        }
+    }
+
+    /// Does some work with its offsets, and does it again if a lane was overruled meanwhile.
+    pub async fn with_offsets<T>(
+        &self,
+        client: &Client,
+        work: impl AsyncFn(&OffsetMap) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        // The shards that a raise adds bring no holes, or a lane's old overrule would change a merged topic's offsets then.
+        let firsts = self.merged.iter().flat_map(|topic| topic.shards().take(topic.first_shards() as usize));
+        let lane_shards = if self.is_merged() { firsts.collect() } else { self.shards.clone() };
+        loop {
+            let offsets = OffsetMap::load(client, self.base, &self.shards, &lane_shards).await?;
+            let outcome = work(&offsets).await;
+            if offsets.is_current(client) {
+                return outcome;
+            }
+        }
+    }
+
+    /// The log's offset from which a consumer at one of Kafka's goes on. None if that is a deleted topic's.
+    pub async fn resume_at(
+        &self,
+        session: &Session,
+        offsets: &OffsetMap,
+        offset: u64,
+    ) -> Result<Option<u64>, ReadError> {
+        match offsets.in_log(offset) {
+            // A hole's start may be trimmed, but that puts no offset out of range that would not be otherwise.
+            Some(LogOffset { next, original }) if next < original => {
+                Ok(Some(self.oldest_offset(session).await?.clamp(next, original)))
+            }
+            found => Ok(found.map(|it| it.next)),
         }
     }
 

@@ -163,8 +163,7 @@ impl Search<'_> {
     }
 
     async fn open(&self, offset: u64) -> Result<Scan, ReadError> {
-        let (reader, numbering) =
-            read_from(self.session, self.source, self.source.base + offset, Until::End).await?;
+        let (reader, numbering) = read_from(self.session, self.source, offset, Until::End).await?;
         Ok(Scan { reader, offset: offset - numbering.unwanted, numbering, damage: None })
     }
 
@@ -198,7 +197,7 @@ impl Search<'_> {
                 Some(entry) => break Some(entry?).filter(Entry::has_offset).ok_or_else(uncounted)?,
             }
         };
-        let start = scan.numbering.pass_gaps(source.base, source.base + scan.offset).await? - source.base;
+        let start = scan.numbering.pass_gaps(scan.offset).await?;
         scan.offset = start + entry.shards().iter().filter(|shard| source.has(**shard)).count() as u64;
         self.records_read.fetch_add(1, Ordering::Relaxed);
         Ok(Some(Numbered { offsets: start..scan.offset, entry, damage: scan.damage.take() }))

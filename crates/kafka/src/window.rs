@@ -53,7 +53,7 @@ struct Place {
 }
 
 pub enum Ending {
-    /// Others needed its memory, or a trim took some of its records. Its consumers find their places again.
+    /// Others needed its memory, a trim took some of its records, or a lane was overruled. Its consumers find their places again.
     Displaced,
     /// Each consumer is told once it has had every batch.
     Failed(Failure),

@@ -8,7 +8,7 @@
 //! A lane's head does as much of this as it can from memory, and the client does the rest with ordinary reads.
 //! See journal/235.
 
-use crate::{Damage, Page, Seek, Shard, Stamp, Wire, chunks};
+use crate::{Damage, EpochVector, Page, Seek, Shard, Stamp, Wire, chunks};
 
 /// The most shards in one [`Count`](crate::Request::Count).
 pub const MAX_COUNTED_SHARDS: usize = 256;
@@ -19,6 +19,16 @@ pub struct CountAt {
     pub at: Stamp,
     /// Whether each shard's next entry is wanted too.
     pub finds_following: bool,
+}
+
+/// The place in a region's order from which an overruled lane went on. No count up to there has changed, and any after it may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct OverrulePlace {
+    pub stamp: Stamp,
+    /// The dependencies of that stamp's epoch.
+    pub deps: EpochVector,
+    /// How many overrules it stands for. That is more than one if the lane lost the records of earlier ones too.
+    pub overrules: u32,
 }
 
 /// A count of one shard's entries in one stream, stamped at or below `at`, as far as it has got.

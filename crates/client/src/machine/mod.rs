@@ -76,7 +76,7 @@ pub(crate) use self::operation::Sleep;
 pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};
-pub(crate) use self::read::{FindLandmark, Landmark, Salvage, SampleStamps, place_of};
+pub(crate) use self::read::{FindLandmark, FindOverrulePlaces, Landmark, Salvage, SampleStamps, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::{HearFromRegions, is_retired};
 pub use self::session::SessionState;
@@ -267,6 +267,7 @@ impl ClientCore {
             | Response::Settings { id, .. }
             | Response::Cutoffs { id, .. }
             | Response::Counts { id, .. }
+            | Response::OverrulePlaces { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }

@@ -250,7 +250,8 @@ impl Topic {
     }
 
     /// The count at which guards meet: the one that the region first heard of, or last raised it to.
-    pub(crate) fn first_shards(&self) -> u32 {
+    #[doc(hidden)]
+    pub fn first_shards(&self) -> u32 {
         self.last_raise().map_or(self.listing.first_shards, |raise| raise.modulus)
     }
 

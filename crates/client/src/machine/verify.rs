@@ -62,6 +62,11 @@ impl ClientCore {
         self.view.history.is_overruled_since(anchor)
     }
 
+    /// The last generation of the lane that was allowed to open by an overrule.
+    pub(crate) fn last_overruled(&self, lane: Lane) -> Option<Generation> {
+        self.view.history.overrules.get(&lane).copied()
+    }
+
     pub(crate) fn overrule_mark(&self) -> u64 {
         self.view.history.overrules.values().fold(0, |sum, generation| sum.wrapping_add(generation.0))
     }

@@ -6,6 +6,7 @@
 mod gaps;
 mod holds;
 mod interpolation;
+mod overrules;
 mod search;
 
 use futures::future::try_join_all;
@@ -15,6 +16,7 @@ use sennit_wire::{
 };
 
 pub use self::gaps::Gaps;
+pub(crate) use self::overrules::KnownOverrules;
 use self::search::{Goal, Search};
 use crate::machine::{CountEntries, Counted, FindTrimmed, OpenReader};
 use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Topic, Until};

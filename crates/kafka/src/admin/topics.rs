@@ -25,7 +25,9 @@ use crate::broker::Caller;
 use crate::failure::Failure;
 use crate::group::may_purge;
 use crate::metadata::CREATED_PARTITIONS;
-use crate::partition::{Partition, offset_base};
+use crate::offset_map::OffsetMap;
+use crate::partition::Partition;
+use crate::source::Source;
 
 /// In DeleteRecords, it stands for the partition's end.
 const HIGH_WATERMARK: i64 = -1;
@@ -154,18 +156,21 @@ async fn trim(
     topic: &str,
     asked: &DeleteRecordsPartition,
 ) -> Result<u64, Failure> {
-    let Partition { topic, shard } =
-        Partition::of(client.describe_topic(topic).await?, asked.partition_index)?;
-    let (session, shards, base) = (client.session(), [shard], offset_base(&topic));
-    let oldest = session.oldest_offset(shard).await?;
-    let before = match asked.offset {
-        HIGH_WATERMARK => session.end_offset(shards).await?,
-        offset => (offset as u64).saturating_sub(base),
+    let partition = Partition::of(client.describe_topic(topic).await?, asked.partition_index)?;
+    let (session, shards @ [shard]) = (client.session(), [partition.shard]);
+    let locate = async |offsets: &OffsetMap| {
+        let oldest = session.oldest_offset(shard).await?;
+        let before = match asked.offset {
+            HIGH_WATERMARK => session.end_offset(shards).await?,
+            offset => offsets.in_log(offset as u64).map_or(0, |it| it.next),
+        };
+        if before <= oldest {
+            return Ok((offsets.after(oldest), None));
+        }
+        Ok((offsets.after(before), Some(session.resume_at(shard, before).await?.0)))
     };
-    if before <= oldest {
-        return Ok(base + oldest);
-    }
-    let (bookmark, _) = session.resume_at(shard, before).await?;
+    let (first, bookmark) = Source::of(partition).with_offsets(client, locate).await?;
+    let Some(bookmark) = bookmark else { return Ok(first) };
     caller.presence.check()?;
     session.trim(shards, &bookmark).await.map_err(|error| {
         let kind = match error {
@@ -175,7 +180,7 @@ async fn trim(
         };
         Failure::new(kind, error)
     })?;
-    Ok(base + before)
+    Ok(first)
 }
 
 pub async fn delete(caller: &Caller, client: &Client, request: DeleteTopicsRequest) -> DeleteTopicsResponse {

@@ -29,6 +29,7 @@ use super::stored::{Commit, PartitionName, Stored, Version};
 use super::{code_of, coordinator_of, with_retries};
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::offset_map::{OffsetMap, may_follow_hole};
 use crate::read_ahead::logged_ms;
 use crate::source::{Source, is_merged};
 
@@ -146,15 +147,21 @@ async fn prepare(
 /// None if it is out of range, which Kafka allows, or is before a gap, whose records another region may have.
 /// A merged topic's offset can be inside an atomic entry, which then comes again.
 async fn bookmark_at(client: &Client, source: &Source, offset: u64) -> Result<Option<Bookmark>, ReadError> {
-    let Some(mut offset) = offset.checked_sub(source.base) else { return Ok(None) };
-    for _ in 0..source.offsets_per_entry() {
-        match client.session().bookmark_at(source.sets(), offset).await {
-            Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => offset -= 1,
-            Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
-            outcome => return outcome.map(Some),
+    let session = client.session();
+    let find = async |offsets: &OffsetMap| {
+        let Some(mut offset) = source.resume_at(&session, offsets, offset).await? else { return Ok(None) };
+        for _ in 0..source.offsets_per_entry() {
+            match session.bookmark_at(source.sets(), offset).await {
+                Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => {
+                    offset -= 1
+                }
+                Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
+                outcome => return outcome.map(Some),
+            }
         }
-    }
-    Ok(None)
+        Ok(None)
+    };
+    source.with_offsets(client, find).await
 }
 
 pub async fn fetch(caller: &Caller, request: OffsetFetchRequest) -> OffsetFetchResponse {
@@ -289,8 +296,8 @@ pub async fn bookmark_unless_rewound(
 
 /// An offset holds only in the region that gave it, and only until its lane is overruled.
 fn has_offset_here(client: &Client, version: Version, commit: &Commit) -> bool {
-    version.origin == client.origin()
-        && commit.decode_bookmark().is_none_or(|bookmark| !client.may_predate_overrule(&bookmark))
+    let holds = |bookmark| !client.may_predate_overrule(&bookmark) && !may_follow_hole(commit.offset);
+    version.origin == client.origin() && commit.decode_bookmark().is_none_or(holds)
 }
 
 /// Unless the commit's own holds, it is the first offset here that the commit does not cover. If that cannot be told it is
@@ -310,11 +317,17 @@ async fn offset_here(
         found => found?,
     };
     let Some(bookmark) = commit.decode_bookmark() else { return Ok(source.base) };
-    match client.session().offset_of_bookmark(source.sets(), &bookmark).await {
-        Ok(offset) if version.origin == client.origin() => Ok(commit.offset.min(source.base + offset)),
-        Ok(offset) => Ok(source.base + offset),
+    let find = async |offsets: &OffsetMap| {
+        let covered = client.session().offset_of_bookmark(source.sets(), &bookmark).await?;
+        Ok(match offsets.in_log(commit.offset) {
+            _ if version.origin != client.origin() => offsets.after(covered),
+            Some(committed) => offsets.after(covered.min(committed.original)),
+            None => commit.offset,
+        })
+    };
+    match source.with_offsets(client, find).await {
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
-        Err(error) => Err(for_groups(error.into())),
+        found => found.map_err(|error| for_groups(error.into())),
     }
 }
 
@@ -327,7 +340,8 @@ async fn renumbered(client: &Client, (topic, index): &PartitionName, commit: &Co
     let trimmed = session.trimmed(&bookmark).await.ok().filter(|trimmed| !bookmark.covers(trimmed))?;
     bookmark.advance_to(&trimmed);
     let offset = session.offset_of_bookmark(source.sets(), &bookmark).await.ok()?;
-    (offset > source.oldest_offset(&session).await.ok()?).then_some(source.base + offset)
+    let is_kept = offset > source.oldest_offset(&session).await.ok()?;
+    source.with_offsets(client, async |it| Ok(it.after(offset))).await.ok().filter(|_| is_kept)
 }
 
 /// The partition's oldest offset, if the upgrade's rebalance must not leave it to `auto.offset.reset` (BUG-3622).
@@ -342,7 +356,8 @@ async fn start_after_upgrade(
     has_committed: bool,
 ) -> Result<Option<u64>, Failure> {
     let (source, session) = (Source::find(client, topic, *index as i32).await?, client.session());
-    let oldest = source.base + source.oldest_offset(&session).await?;
+    let find = async |offsets: &OffsetMap| Ok(offsets.after(source.oldest_offset(&session).await?));
+    let oldest = source.with_offsets(client, find).await?;
     let first = session.read(source.sets(), Start::Oldest, Until::End).await?.next().await.transpose()?;
     // A fetch is refused at an entry that has no offset.
     let is_due = first.is_none_or(|it| it.has_offset() && (has_committed || logged_ms(&it) as u64 >= ms));

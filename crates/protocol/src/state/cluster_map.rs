@@ -82,6 +82,9 @@ pub(crate) struct Placement {
     /// The newest generation that was allowed to open by an overrule.
     #[wire(since = 7)]
     pub last_overruled: Generation,
+    /// How often the lane has been overruled. Its own log may lose the record of that.
+    #[wire(since = 7)]
+    pub overrules: u32,
 }
 
 impl Placement {
@@ -100,6 +103,7 @@ impl Placement {
             overruled: false,
             committed: Position::default(),
             last_overruled: Generation(0),
+            overrules: 0,
         }
     }
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
-    Anchor, Append, Decoder, Epoch, Index, Lane, Malformed, Numbering, Origin, Position, Principal,
-    ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Stamp, TopicId, Wire,
+    Anchor, Append, Decoder, Epoch, Index, Lane, Malformed, Numbering, Origin, OverrulePlace, Position,
+    Principal, ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Stamp, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -91,6 +91,9 @@ pub(crate) struct LaneState {
     pub backup_lag_ms: u64,
     #[wire(since = 7)]
     pub raised_topics: BTreeMap<TopicId, RaisedTopic>,
+    /// Oldest first.
+    #[wire(since = 7)]
+    pub overrule_places: Vec<OverrulePlace>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -200,6 +203,9 @@ pub(crate) enum Change {
     InterruptWriters,
     #[wire(tag = 101, since = 7)]
     RaisedTopic(TopicId, Box<RaisedTopic>),
+    /// The lane was overruled, and goes on from this place.
+    #[wire(tag = 139, since = 7)]
+    OverrulePlace(Box<OverrulePlace>),
     /// Any name may have an owner that the epoch lane has not heard of.
     #[wire(tag = 54, since = 7)]
     DoubtNames,
@@ -269,6 +275,7 @@ impl LaneState {
                 self.name_owners.is_incomplete = true;
             }
             Change::InterruptWriters => self.dedup.interrupt_all(),
+            Change::OverrulePlace(place) => self.overrule_places.push(*place),
             Change::RaisedTopic(id, topic) => drop(self.raised_topics.insert(id, *topic)),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),

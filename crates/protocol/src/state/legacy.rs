@@ -99,7 +99,7 @@ pub(crate) fn can_store_holds(format: u32) -> bool {
     format >= 7
 }
 
-/// Before format 7, an overrule interrupts no named writer, and lanes keep no topics for the epoch lane.
+/// Before format 7, an overrule interrupts no named writer and logs no place, and lanes keep no topics for the epoch lane.
 pub(crate) fn can_store_overrule_repairs(format: u32) -> bool {
     format >= 7
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sennit::{Client, ContextError, NewEntry, ReadError, Refusal, Start, TopicError, Undecided, Until};
 use sennit_sim::{Process, Shape, World};
 use sennit_storage::MemoryDisk;
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, ShardSet};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Shard, ShardSet};
 
 const EAST: Origin = Origin(0);
 const EPOCH_LANE: Lane = Lane(3);
@@ -170,4 +170,33 @@ fn an_overruled_epoch_lane_takes_back_its_raises_and_deletions() {
             }
         }
     });
+}
+
+/// BUG-3782. The second time, the disks go back to before the first overrule, and the lane has no record of that.
+#[test]
+fn a_gateway_learns_the_offset_from_which_a_lane_went_on() {
+    let mut world = start(true);
+    let gateway = world.new_process(EAST);
+    let append_and_look = async |client: Client| {
+        let mut found = Vec::new();
+        for shard in [1, 2].map(Shard::from) {
+            client.session().append(shard, "entry").await.unwrap();
+            for place in client.overrule_places(&[shard]).await.unwrap() {
+                let offset = client.offset_at_overrule(&[shard], &place).await.unwrap();
+                found.push((shard.number(), offset, place.overrules));
+            }
+        }
+        found
+    };
+    assert_eq!(run_in(&mut world, &gateway, append_and_look), []);
+    let first = copy_disks(&mut world, Lane(2));
+    for overrules in [1, 2] {
+        run_in(&mut world, &gateway, append_and_look);
+        lose_and_overrule(&mut world, Lane(2), &first);
+        assert_eq!(run_in(&mut world, &gateway, append_and_look), [(2, 1, overrules)]);
+    }
+    let later = copy_disks(&mut world, Lane(2));
+    run_in(&mut world, &gateway, append_and_look);
+    lose_and_overrule(&mut world, Lane(2), &later);
+    assert_eq!(run_in(&mut world, &gateway, append_and_look), [(2, 1, 2), (2, 2, 1)]);
 }

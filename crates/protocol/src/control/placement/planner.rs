@@ -114,6 +114,7 @@ impl Planner {
                 overruled.contains(&lane) && !placement.overruled && self.is_waiting(&view, &map, &placement);
             if is_overruled {
                 (placement.overruled, placement.last_overruled) = (true, placement.generation());
+                placement.overrules += 1;
             }
             // Other regions admit an epoch only once every lane shows it to be of the same history.
             let is_inherited = ControllerEpoch::of(placement.generation()) != map.version.controller_epoch;

@@ -118,6 +118,7 @@ impl Head {
             builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
             if can_store_overrule_repairs(ctx.store.version()) {
                 builder.change(ctx, Change::InterruptWriters);
+                builder.log_overrule_place(ctx, placement.overrules);
             }
             builder.change(ctx, Change::DoubtKeys);
             builder.change(ctx, Change::DoubtUndatedKeys);

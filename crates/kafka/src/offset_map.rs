@@ -1,0 +1,123 @@
+//! Kafka's offsets for the log's.
+//!
+//! An overruled lane gives its lost entries' offsets to new ones, and a fetch names nothing but an offset. So Kafka's offsets
+//! leave a **hole** where the lane went on, which is wider than all that it lost. A consumer whose offset is in a hole is
+//! given the records that follow the hole, as it would be in a compacted topic.
+
+use sennit::{Client, ReadError, Shard, Stamp};
+use sennit_wire::OverrulePlace;
+
+use crate::partition::INCARNATION_SHIFT;
+
+/// For each overrule. A topic's offsets have room for 128 of these.
+const HOLE_WIDTH: u64 = 1 << 36;
+
+#[derive(Clone)]
+pub struct OffsetMap {
+    /// As in [`Source::base`](crate::source::Source::base).
+    base: u64,
+    /// Ascending.
+    holes: Vec<Hole>,
+    overrule_mark: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Hole {
+    /// The log's offset of the first record after it.
+    at: u64,
+    width: u64,
+}
+
+/// What one of Kafka's offsets is in the log.
+#[derive(Debug, PartialEq, Eq)]
+pub struct LogOffset {
+    /// Its consumer has had every record before this.
+    pub next: u64,
+    /// What it was when it was given out. That is more if it now is in a hole.
+    pub original: u64,
+}
+
+impl OffsetMap {
+    /// It has holes for the lanes of `lane_shards`, among the records of `shards`.
+    pub async fn load(
+        client: &Client,
+        base: u64,
+        shards: &[Shard],
+        lane_shards: &[Shard],
+    ) -> Result<Self, ReadError> {
+        let (overrule_mark, mut holes) = (client.overrule_mark(), Vec::new());
+        for place in client.overrule_places(lane_shards).await? {
+            let at = match client.offset_at_overrule(shards, &place).await {
+                // To put a hole too early skips nothing, and changes the offset of no record that follows it.
+                Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) => 0,
+                found => found?,
+            };
+            holes.push(Hole { at, width: width_of(&place) });
+        }
+        holes.sort();
+        Ok(Self { base, holes, overrule_mark })
+    }
+
+    /// False once the client has heard of another overrule.
+    pub fn is_current(&self, client: &Client) -> bool {
+        self.overrule_mark == client.overrule_mark()
+    }
+
+    pub fn overrule_mark(&self) -> u64 {
+        self.overrule_mark
+    }
+
+    /// Kafka's offset of the record that has this one in the log.
+    pub fn of_record(&self, offset: u64) -> u64 {
+        self.after(offset + 1) - 1
+    }
+
+    /// Kafka's offset after so many records. It is before any hole there, so an idle partition's end does not move.
+    pub fn after(&self, records: u64) -> u64 {
+        let passed = self.holes.iter().take_while(|hole| hole.at < records);
+        self.base + records + passed.map(|hole| hole.width).sum::<u64>()
+    }
+
+    /// None if it is a deleted topic's.
+    pub fn in_log(&self, offset: u64) -> Option<LogOffset> {
+        let mut rest = offset.checked_sub(self.base)?;
+        for hole in &self.holes {
+            if rest < hole.at + hole.width {
+                return Some(LogOffset { next: rest.min(hole.at), original: rest });
+            }
+            rest -= hole.width;
+        }
+        Some(LogOffset { next: rest, original: rest })
+    }
+}
+
+/// The width of the holes before a shard's local entry.
+pub async fn holes_before(client: &Client, shard: Shard, stamp: Stamp) -> Result<u64, ReadError> {
+    let places = client.overrule_places(&[shard]).await?;
+    Ok(places.iter().filter(|place| place.stamp < stamp).map(width_of).sum())
+}
+
+/// Whether an offset is so high that it may count a hole. A restored cluster has none of its original's.
+pub fn may_follow_hole(offset: u64) -> bool {
+    offset % (1 << INCARNATION_SHIFT) >= HOLE_WIDTH
+}
+
+fn width_of(place: &OverrulePlace) -> u64 {
+    u64::from(place.overrules) * HOLE_WIDTH
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offset_in_a_hole_leads_to_the_first_record_after_it() {
+        let holes = vec![Hole { at: 2, width: 100 }, Hole { at: 4, width: 200 }];
+        let map = OffsetMap { base: 1000, holes, overrule_mark: 0 };
+        assert_eq!([1, 2, 3, 4].map(|it| map.of_record(it)), [1001, 1102, 1103, 1304]);
+        assert_eq!([2, 3, 4, 5].map(|it| map.after(it)), [1002, 1103, 1104, 1305]);
+        let in_log = |offset| map.in_log(offset).map(|it| (it.next, it.original));
+        assert_eq!([999, 1001, 1002, 1050].map(in_log), [None, Some((1, 1)), Some((2, 2)), Some((2, 50))]);
+        assert_eq!([1102, 1103, 1150, 1305].map(in_log), [(2, 2), (3, 3), (4, 50), (5, 5)].map(Some));
+    }
+}
