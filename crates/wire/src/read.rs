@@ -158,7 +158,11 @@ pub enum ReadAnswer {
     /// The lane has lost the record at [`Read::seen`], and has gone on without it.
     RolledBack,
     /// The read needs records of which no region has an intact copy.
-    Damaged(Damage),
+    Damaged {
+        loss: Damage,
+        /// Otherwise this region's operator must still accept the loss, or bring back a copy.
+        is_final: bool,
+    },
     /// This node does not have those records, and these nodes do.
     HeldBy(Vec<NodeId>),
     /// The next page is large, or follows large ones. It is on its way, so to ask again would only fill the link.

@@ -76,7 +76,9 @@ pub(crate) use self::operation::Sleep;
 pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};
-pub(crate) use self::read::{FindLandmark, FindOverrulePlaces, Landmark, Salvage, SampleStamps, place_of};
+pub(crate) use self::read::{
+    FindLandmark, FindOverrulePlaces, Landmark, Passing, Salvage, SampleStamps, place_of,
+};
 use self::read_stream::Answered;
 pub(crate) use self::regions::{HearFromRegions, is_retired};
 pub use self::session::SessionState;

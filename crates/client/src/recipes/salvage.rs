@@ -5,7 +5,7 @@
 
 use sennit_wire::Stream;
 
-use crate::machine::Salvage;
+use crate::machine::{Passing, Salvage};
 use crate::{Bookmark, Entry, ReadError, Reader, Session, Shard, Start, Until};
 
 impl Session {
@@ -14,6 +14,7 @@ impl Session {
         &self,
         shard: Shard,
         after: Option<&Bookmark>,
+        passing: Passing,
     ) -> Result<(Vec<Entry>, Reader), ReadError> {
         let (client, mut reader) = (self.client(), self.read([shard], Start::End, Until::End).await?);
         let (end, mut entries) = (reader.bookmark(), Vec::new());
@@ -21,7 +22,9 @@ impl Session {
         after.iter().for_each(|after| start.merge(&after.lowest_place()));
         for (origin, until) in end.lowest_place().iter().filter(|(origin, until)| *until > start[*origin]) {
             let stream = Stream { lane: client.cluster().layout().of(origin).lane_of(shard), origin };
-            entries.extend(client.shared().run(Salvage::new(stream, shard, start[origin], until)).await?);
+            entries.extend(
+                client.shared().run(Salvage::new(stream, shard, start[origin], until, passing)).await?,
+            );
         }
         entries.sort_by_key(|entry| entry.stamp);
         while let Some(entry) = reader.next().await.transpose()? {

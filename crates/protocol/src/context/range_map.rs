@@ -279,7 +279,8 @@ impl RangeMap {
         let index = Self::first_lacking(ctx, stream, seek);
         let loss = damage_at(ctx, stream, index).filter(|damage| Self::is_loss(ctx, damage));
         match (loss, Self::holders(ctx, stream, index)) {
-            (Some(damage), _) => ReadAnswer::Damaged(damage),
+            // Only the records' own region can accept this kind of loss, and it then has gap records in their place.
+            (Some(loss), _) => ReadAnswer::Damaged { loss, is_final: stream.origin != ctx.setup.origin },
             (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
             (None, holders) => ReadAnswer::HeldBy(holders),
         }

@@ -2176,6 +2176,40 @@ fn a_node_without_the_bucket_is_taken_back_by_a_lane_that_is_short_of_a_replica(
     assert!(members[1..].contains(&node), "it is no follower among {members:?}");
 }
 
+/// BUG-3785.
+#[test]
+fn kafka_groups_go_past_lost_commits_only_once_the_loss_is_accepted() {
+    let mut shape = Shape::of(&[3], 1, 2);
+    (shape.storage.compact_after, shape.storage.cache_bytes) = (None, 0);
+    let mut world = World::healthy(shape);
+    world.allow_losses();
+    let session = world.new_session(EAST);
+    let damaged = world.append_sized(session, &[0], 200);
+    world.await_append(damaged).unwrap();
+    world.run_for(SECOND);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(SECOND);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.spoil(node, &[1; 150]));
+    assert!(read(&mut world, 0, Start::Beginning).1.is_err(), "it is intact");
+    await_problem(&mut world, "accept-loss");
+    let load = |world: &mut World| {
+        let process = world.new_process(EAST);
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            let mut reader = sennit::kafka_groups::ShardReader::open(&session, 0.into()).await?;
+            let mut records = 0;
+            reader.catch_up(|_| records += 1).await.map(|()| records)
+        })
+    };
+    let early = load(&mut world);
+    assert!(matches!(early, Err(ReadError::Damaged { .. })), "it gave {early:?}");
+    world.outwait(|world| {
+        world.accept_losses(EAST);
+        world.status().problems.into_iter().find(|it| it.contains("has lost"))
+    });
+    assert_eq!(load(&mut world), Ok(1));
+}
+
 #[test]
 fn accepted_damage_outlasts_a_power_cut_and_shifts_no_offset() {
     let mut shape = Shape::of(&[3, 3], 1, 2);

@@ -167,7 +167,7 @@ impl CountEntries {
                     scan.counting.take(&page)
                 }
                 ReadAnswer::Trimmed(_) => Err(Uncountable::Trimmed),
-                ReadAnswer::Damaged(loss) => Err(Uncountable::Lost(loss)),
+                ReadAnswer::Damaged { loss, .. } => Err(Uncountable::Lost(loss)),
                 ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
                 _ => return Err(forbidden(ctx)),
             };

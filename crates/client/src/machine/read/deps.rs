@@ -79,7 +79,7 @@ impl Operation for FindDeps {
                 return None;
             }
             ReadAnswer::Trimmed(_) => Err(trimmed(ctx, stamp.origin())),
-            ReadAnswer::Damaged(damage) => Err(super::failures::damaged(ctx, damage, None)),
+            ReadAnswer::Damaged { loss, .. } => Err(super::failures::damaged(ctx, loss, None)),
             ReadAnswer::RolledBack => Err(ReadError::RolledBack),
             ReadAnswer::Forbidden
             | ReadAnswer::Elsewhere

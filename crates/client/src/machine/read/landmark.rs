@@ -85,7 +85,7 @@ impl Operation for FindLandmark {
                 self.ask(ctx, cursor);
                 return None;
             }
-            ReadAnswer::Damaged(damage) => Err(damaged(ctx, damage, None)),
+            ReadAnswer::Damaged { loss, .. } => Err(damaged(ctx, loss, None)),
             ReadAnswer::RolledBack => Err(ReadError::RolledBack),
             _ => Err(forbidden(ctx)),
         })

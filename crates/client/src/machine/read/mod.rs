@@ -44,7 +44,7 @@ pub use self::overrules::FindOverrulePlaces;
 use self::pass::Pass;
 pub use self::pass::Until;
 pub use self::place::place_of;
-pub use self::salvage::Salvage;
+pub use self::salvage::{Passing, Salvage};
 pub(super) use self::scope::Scope;
 pub use self::stamps::SampleStamps;
 use super::{ClientCore, Entry, Mailbox, OpContext, Operation, PendingOp, SessionState};

@@ -455,7 +455,7 @@ impl Pass {
                         }
                     }
                     ReadAnswer::Trimmed(_) => return Err(trimmed(ctx, origin)),
-                    ReadAnswer::Damaged(damage) => {
+                    ReadAnswer::Damaged { loss: damage, .. } => {
                         ctx.cancel_all();
                         self.resume_search =
                             Some(Box::new(ResumeSearch::new(ctx, damage, cursor.selection.clone())));
@@ -489,7 +489,7 @@ impl Pass {
                 admissions.accept(*page);
             }
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(ctx, here)),
-            Some(ReadAnswer::Damaged(damage)) => {
+            Some(ReadAnswer::Damaged { loss: damage, .. }) => {
                 let entries = self.lanes.iter().find(|(lane, _)| *lane == damage.stream.lane);
                 let selection = entries.map_or(Selection::All, |(_, it)| it.clone());
                 ctx.cancel_all();

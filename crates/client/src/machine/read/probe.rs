@@ -23,7 +23,8 @@ pub enum Probed {
     Page(Box<Page>),
     /// The last record that was dropped.
     Trimmed(Box<StreamState>),
-    Damaged(Damage),
+    /// With whether the loss is [final](ReadAnswer::Damaged).
+    Damaged(Damage, bool),
 }
 
 impl PageProbe {
@@ -57,7 +58,7 @@ impl PageProbe {
             None => Ok(None),
             Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
             Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
-            Some(ReadAnswer::Damaged(damage)) => Ok(Some(Probed::Damaged(damage))),
+            Some(ReadAnswer::Damaged { loss, is_final }) => Ok(Some(Probed::Damaged(loss, is_final))),
             Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
             Some(
                 ReadAnswer::Forbidden
@@ -99,7 +100,9 @@ impl ResumeSearch {
         let page = match self.probe.take(ctx) {
             Ok(None) if !ctx.has_come(self.deadline) => return None,
             Ok(Some(Probed::Page(page))) if page.through.position.index > self.last_lost => page,
-            Ok(Some(Probed::Damaged(next))) if next.last > self.last_lost && !ctx.has_come(self.deadline) => {
+            Ok(Some(Probed::Damaged(next, _)))
+                if next.last > self.last_lost && !ctx.has_come(self.deadline) =>
+            {
                 (self.last_lost, self.intact_clock) = (next.last, None);
                 self.probe.ask_header(ctx, next.last.saturating_add(1));
                 return None;

@@ -2,6 +2,7 @@
 
 use sennit_wire::{Index, Position, Read, Seek, Selection, Shard, Stamp, Stream};
 
+use super::failures::damaged;
 use super::probe::{PageProbe, Probed};
 use crate::ReadError;
 use crate::machine::page::DecodedPage;
@@ -9,12 +10,21 @@ use crate::machine::{Entry, OpContext, Operation};
 
 const PAGE_BYTES: u32 = 1 << 20;
 
+/// The lost records that a [`Salvage`] goes past. It fails at any others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Passing {
+    AnyLoss,
+    /// Those whose loss an operator has accepted, or cannot accept in this region.
+    FinalLosses,
+}
+
 /// Gives the intact entries above `after`, through `until`, in no order. It leaves out atomic ones.
 pub struct Salvage {
     stream: Stream,
     shard: Shard,
     seek: Seek,
     until: Stamp,
+    passing: Passing,
     probe: Option<PageProbe>,
     found: Vec<Entry>,
     has_progressed: bool,
@@ -22,9 +32,9 @@ pub struct Salvage {
 
 impl Salvage {
     /// The stream must have reached `until`.
-    pub fn new(stream: Stream, shard: Shard, after: Stamp, until: Stamp) -> Self {
+    pub fn new(stream: Stream, shard: Shard, after: Stamp, until: Stamp, passing: Passing) -> Self {
         let seek = Seek { after, ..Seek::default() };
-        Self { stream, shard, seek, until, probe: None, found: Vec::new(), has_progressed: false }
+        Self { stream, shard, seek, until, passing, probe: None, found: Vec::new(), has_progressed: false }
     }
 
     fn ask(&mut self, ctx: &mut OpContext, from: Index) {
@@ -52,7 +62,11 @@ impl Salvage {
         let next = match self.probe.as_ref().map(|probe| probe.take(ctx)).transpose()? {
             None => 0,
             Some(None) => return Ok(None),
-            Some(Some(Probed::Damaged(lost))) => lost.last + 1,
+            Some(Some(Probed::Damaged(lost, is_final))) => match is_final || self.passing == Passing::AnyLoss
+            {
+                true => lost.last + 1,
+                false => return Err(damaged(ctx, lost, None)),
+            },
             Some(Some(Probed::Trimmed(last))) => last.position.index + 1,
             Some(Some(Probed::Page(page))) => {
                 let DecodedPage { plain, .. } = DecodedPage::new(&page.fragments)?;

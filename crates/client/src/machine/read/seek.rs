@@ -191,7 +191,7 @@ impl Bisection {
             return Ok(Step::Continue);
         }
         match (answer, self.middle()) {
-            (Probed::Damaged(next), _) => match &mut self.lost {
+            (Probed::Damaged(next, _), _) => match &mut self.lost {
                 Some(lost) if next.last <= lost.last => return Ok(Step::Damaged(*lost)),
                 Some(lost) => lost.last = next.last,
                 none => *none = Some(next),
@@ -315,12 +315,12 @@ impl LastSearch {
         if self.stretch.is_none() {
             let page = match self.probe.take(ctx)? {
                 Some(Probed::Page(page)) => page,
-                Some(Probed::Damaged(_)) if self.step > 1 => {
+                Some(Probed::Damaged(..)) if self.step > 1 => {
                     (self.step, self.has_overshot, *has_progressed) = (self.step / 2, true, true);
                     self.ask_afresh(ctx);
                     return Ok(None);
                 }
-                Some(Probed::Damaged(damage)) => return Err(damaged(ctx, damage, None)),
+                Some(Probed::Damaged(damage, _)) => return Err(damaged(ctx, damage, None)),
                 Some(Probed::Trimmed(_)) | None => return Ok(None),
             };
             *has_progressed = true;

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, MERGED_PREFIX, Wire, difference, union};
 
 use self::stored::{Record, SUBSCRIBED, Stored};
-use crate::machine::Follow;
+use crate::machine::{Follow, Passing};
 use crate::offsets::despite_trims;
 use crate::{
     Bookmark, Client, Entry, ReadError, Reader, Session, Shard, SnapshotError, Start, Topic, TopicError,
@@ -35,16 +35,20 @@ impl ShardReader {
     }
 
     /// Gives all that was acknowledged before the call and is not lost, or what has replaced it.
+    ///
+    /// It fails at a loss that has yet to be accepted. A commit that counted as never made could send its group to the end.
     pub async fn catch_up(&mut self, mut apply: impl FnMut(&Entry)) -> Result<(), ReadError> {
         loop {
             let had_begun = self.has_begun;
             self.reader.resume(Until::End);
             match self.read_to_end(&mut apply).await {
                 Err(error @ ReadError::Damaged { .. }) => {
+                    let after = self.bookmark();
+                    let (entries, reader) =
+                        self.session.salvage(self.shard, Some(&after), Passing::FinalLosses).await?;
                     tracing::warn!(
                         "Kafka groups go on without any commits that were in lost records: {error}"
                     );
-                    let (entries, reader) = self.session.salvage(self.shard, Some(&self.bookmark())).await?;
                     entries.iter().for_each(&mut apply);
                     (self.reader, self.has_begun) = (reader, true);
                     // That passed over trims too.

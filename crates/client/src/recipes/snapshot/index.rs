@@ -16,6 +16,7 @@ use sennit_wire::{
 };
 
 use crate::machine::Framed;
+use crate::machine::Passing;
 use crate::{AppendError, Conditions, Entry, ReadError, Session, Start, Until};
 
 /// How far back a replica looks for a trim to finish.
@@ -94,7 +95,7 @@ impl SnapshotIndex {
     pub async fn load(session: &Session, shard: Shard) -> Result<Self, ReadError> {
         match Self::load_from_last(session, shard).await {
             Err(ReadError::Damaged { .. }) => {
-                let (entries, reader) = session.salvage(shard, None).await?;
+                let (entries, reader) = session.salvage(shard, None, Passing::AnyLoss).await?;
                 let mut index = Self::new(shard, reader.bookmark());
                 entries.into_iter().for_each(|entry| index.apply(session, entry));
                 Ok(index)

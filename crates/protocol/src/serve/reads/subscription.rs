@@ -496,7 +496,7 @@ impl Subscription {
                 ReadAnswer::Trimmed(Box::new(StreamState { clock, ..trim.through }))
             }
             Answer::Missing => RangeMap::redirect(ctx, stream, self.read.seek),
-            Answer::Lost(damage) => ReadAnswer::Damaged(damage),
+            Answer::Lost(loss) => ReadAnswer::Damaged { loss, is_final: true },
             _ => ReadAnswer::Elsewhere,
         };
         answer(ctx, self.from, self.read.id, last_word);
