@@ -13,7 +13,7 @@ from confluent_kafka import KafkaError, Producer
 
 from conftest import BINARY
 from members import poll_until
-from wire import GZIP, LATEST, METADATA, PATIENCE_S, PRODUCE, Connection, batch, crc32c, one_topic
+from wire import API_VERSIONS, GZIP, LATEST, METADATA, PATIENCE_S, PRODUCE, Connection, batch, crc32c, one_topic
 
 pytestmark = pytest.mark.skipif(not BINARY, reason="Apache Kafka promises less")
 
@@ -32,6 +32,18 @@ def test_other_records_under_used_numbers_are_no_repeat(cluster, topic):
     for other in [batch([b"b", b"a"], producer, 0), batch([b"c"], producer, 0), batch([b"c"], producer, 1)]:
         assert broker.produce(topic, other)[0] != 0
         assert broker.produce(topic, other) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
+
+
+@pytest.mark.parametrize(("software", "error"), [(b"apache-kafka-java", 0), (b"sarama", KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER)])
+def test_a_batch_from_before_the_last_five_is_a_repeat_if_its_client_reuses_no_numbers(cluster, topic, software, error):
+    """BUG-3900."""
+    one, two, _ = map(Connection, cluster.brokers().values())
+    two.call(API_VERSIONS, 3, bytes([0, len(software) + 1]) + software + b"\x021\0")
+    producer = one.new_producer()
+    batches = [batch([b"%d" % number], producer, number) for number in range(7)]
+    assert [one.produce(topic, it) for it in batches] == [(0, offset) for offset in range(7)]
+    assert [two.produce(topic, batches[0])[0] for _ in range(2)][1] == error
+    assert one.list_offsets(topic, LATEST) == [(0, 7)]
 
 
 def under_epoch(epoch, old):

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::ready;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
-use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
 use sennit::{Client, Pending};
 
 use crate::broker::Caller;
@@ -92,7 +92,14 @@ pub async fn begin(
     }
     let host = &*caller.broker.host;
     let frame = match request.key {
-        ApiKey::ApiVersions => list_versions(&request),
+        ApiKey::ApiVersions => {
+            if is_understood(&request)
+                && let Ok(ApiVersionsRequest { client_software_name, .. }) = request.decode()
+            {
+                caller.unacknowledged.note_software(&client_software_name);
+            }
+            list_versions(&request)
+        }
         ApiKey::Fetch => return Ok(ready(fetcher.fetch(caller, &request).await).boxed_local()),
         ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
         ApiKey::InitProducerId => request

@@ -211,6 +211,7 @@ impl Submitter<'_> {
         for run in runs {
             let run =
                 run.after_unacknowledged(!is_oldest || !pending.is_empty()).answered_before(answered_before);
+            let run = run.with_unique_numbers(self.caller.unacknowledged.has_unique_numbers());
             pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
@@ -227,7 +228,11 @@ impl Submitter<'_> {
         let is_new = Refusal::OutOfSequence { expected: 0 };
         let mut probes = Vec::new();
         for run in later_runs {
-            let probe = run.clone().answered_before(answered_before).refused_unless_repeat(is_new);
+            let probe = run
+                .clone()
+                .with_unique_numbers(self.caller.unacknowledged.has_unique_numbers())
+                .answered_before(answered_before)
+                .refused_unless_repeat(is_new);
             probes.push(self.session.submit_run(probe).await);
         }
         let mut errors = join_all(probes).await.into_iter().filter_map(Result::err);

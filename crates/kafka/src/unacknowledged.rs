@@ -8,6 +8,7 @@
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use kafka_protocol::messages::produce_request::PartitionProduceData;
@@ -18,10 +19,15 @@ use sennit::machine::CALLERS_PATIENCE;
 use crate::batch::Batch;
 use crate::renumbering::Answers;
 
+/// This client retries a batch from before its last five, if a partition's leader changed while that was unanswered. And
+/// unlike kafkajs and sarama, it never gives a batch's numbers to other records.
+const JAVA_CLIENT: &str = "apache-kafka-java";
+
 #[derive(Default)]
 pub struct Unacknowledged {
     attempts: Mutex<Attempts>,
     pub answers: Answers,
+    has_unique_numbers: AtomicBool,
 }
 
 #[derive(Default)]
@@ -44,6 +50,16 @@ pub struct Noted {
 }
 
 impl Unacknowledged {
+    /// Takes the name that the client gives in `ApiVersions`.
+    pub fn note_software(&self, name: &str) {
+        self.has_unique_numbers.store(name == JAVA_CLIENT, Ordering::Relaxed);
+    }
+
+    /// As in [`sennit::Run::with_unique_numbers`].
+    pub fn has_unique_numbers(&self) -> bool {
+        self.has_unique_numbers.load(Ordering::Relaxed)
+    }
+
     /// None unless the producer is idempotent.
     pub fn note(&self, topic: &str, data: &PartitionProduceData, received_at: Instant) -> Option<Noted> {
         let (sequence, count) = Batch::claimed_numbers(data.records.as_deref()?)?;

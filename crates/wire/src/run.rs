@@ -16,6 +16,8 @@ pub struct RunHeader {
     pub batch: ProducerBatch,
     /// Its producer is known to have had the answers to all before this, so those cannot be what it has renumbered.
     pub answered_before: Option<RecordSequence>,
+    /// Its producer gives no number to two entries within an epoch, so used numbers prove a repeat where no digest is kept.
+    pub has_unique_numbers: bool,
 }
 
 /// What a producer sent as one, and would retry as one. A gateway may cut it into several runs.

@@ -54,7 +54,7 @@ pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, Overrule, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameEntry, NameOwners};
-pub(crate) use self::producers::{ProducedRun, Producers};
+pub(crate) use self::producers::{Assurances, ProducedRun, Producers};
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, Holds, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,

@@ -35,6 +35,20 @@ pub(crate) struct ProducedRun {
     entries: u32,
 }
 
+/// What a run's sender knows of its producer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Assurances {
+    /// It awaits no earlier run.
+    may_be_first: bool,
+    has_unique_numbers: bool,
+}
+
+impl Assurances {
+    pub fn of(header: &RunHeader) -> Self {
+        Self { may_be_first: !header.follows_unacknowledged, has_unique_numbers: header.has_unique_numbers }
+    }
+}
+
 type ProducerKey = ((Principal, ProducerId), Shard);
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -108,7 +122,7 @@ impl Producers {
         &self,
         run: &ProducedRun,
         batch: &ProducerBatch,
-        may_be_first: bool,
+        Assurances { may_be_first, has_unique_numbers }: Assurances,
         capacity: usize,
     ) -> Result<(), Refusal> {
         let RecordSequence { producer, epoch, first } = run.sequence;
@@ -124,7 +138,7 @@ impl Producers {
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
             None if may_be_forgotten && may_be_first => first % RecordSequence::MODULUS,
             Some(row) if epoch < row.epoch => return Err(Refusal::StaleProducer),
-            Some(row) if epoch == row.epoch => return row.check(run, batch),
+            Some(row) if epoch == row.epoch => return row.check(run, batch, has_unique_numbers),
             _ => 0,
         };
         if first == expected { Ok(()) } else { Err(Refusal::OutOfSequence { expected }) }
@@ -195,12 +209,17 @@ impl Producers {
 
 impl Producer {
     /// For a run of the row's own epoch.
-    fn check(&self, run: &ProducedRun, batch: &ProducerBatch) -> Result<(), Refusal> {
+    fn check(
+        &self,
+        run: &ProducedRun,
+        batch: &ProducerBatch,
+        has_unique_numbers: bool,
+    ) -> Result<(), Refusal> {
         let first = run.sequence.first;
         let is_in_its_batch =
             first == batch.first || self.batches.0.last().is_none_or(|last| batch.is_retry_of(last));
         let is_kept = self.batches.0.iter().any(|kept| batch.is_retry_of(kept));
-        if self.has(run) && (is_kept || self.is_repeat_by_numbers(run, batch)) {
+        if self.has(run) && (is_kept || self.is_repeat_by_numbers(run, has_unique_numbers)) {
             Err(Refusal::Repeated(self.stamp_of(run)))
         } else if first == self.next && is_in_its_batch {
             Ok(())
@@ -209,18 +228,17 @@ impl Producer {
         }
     }
 
-    /// Whether to believe a run whose numbers were used before those of every kept batch. The SDK's callers may have any
-    /// number of runs in flight. A Kafka producer can have one so old only if an older release recorded it.
-    fn is_repeat_by_numbers(&self, run: &ProducedRun, batch: &ProducerBatch) -> bool {
+    /// Whether to believe a run whose numbers were used before those of every kept batch. If its producer may reuse
+    /// numbers, that is only so if an older release recorded it.
+    fn is_repeat_by_numbers(&self, run: &ProducedRun, has_unique_numbers: bool) -> bool {
         let (first, age) = (run.sequence.first, |first| distance(first, self.next));
-        let is_from_sdk = batch.last_entries.is_none();
         let has_same_numbers =
             self.runs.iter().any(|kept| (kept.first, kept.entries) == (first, run.entries));
         // That release kept five runs, and five large batches have more.
         let was_dropped =
             self.batches.0.len() < KEPT && self.runs.iter().all(|kept| age(kept.first) < age(first));
         self.batches.0.first().is_none_or(|oldest| age(oldest.first) < age(first))
-            && (is_from_sdk || has_same_numbers || was_dropped)
+            && (has_unique_numbers || has_same_numbers || was_dropped)
     }
 
     fn begin(&mut self, batch: ProducerBatch) {
@@ -289,7 +307,8 @@ mod tests {
         batch: ProducerBatch,
         now_ms: u64,
     ) -> Result<(), Refusal> {
-        table.check(&run, &batch, true, CAPACITY)?;
+        let assurances = Assurances { may_be_first: true, has_unique_numbers: batch.last_entries.is_none() };
+        table.check(&run, &batch, assurances, CAPACITY)?;
         table.record(&run, Some(batch), stamp(run.sequence.first), now_ms);
         Ok(())
     }
@@ -428,7 +447,7 @@ mod tests {
             // BUG-2660.
             let second = ProducedRun { shard, ..run(born(9), 0, 40) };
             assert_eq!(
-                table.check(&second, &own_batch(second), false, CAPACITY),
+                table.check(&second, &own_batch(second), Assurances::default(), CAPACITY),
                 Err(Refusal::OutOfSequence { expected: 0 })
             );
             let mut offer = |first| offer(&mut table, ProducedRun { shard, ..run(born(9), 0, first) }, 0);

@@ -317,6 +317,7 @@ fn run_of_one_entry(shard: Shard, entries: u32) -> Append {
         entries,
         sequence: None,
         follows_unacknowledged: false,
+        has_unique_numbers: true,
         batch: Default::default(),
         answered_before: None,
     };

@@ -60,6 +60,7 @@ impl Run {
             entries: 0,
             sequence: None,
             follows_unacknowledged: false,
+            has_unique_numbers: true,
             batch: ProducerBatch::default(),
             answered_before: None,
         };
@@ -103,6 +104,13 @@ impl Run {
     /// even where a producer may begin at any number.
     pub fn after_unacknowledged(mut self, follows_unacknowledged: bool) -> Self {
         self.header.follows_unacknowledged = follows_unacknowledged;
+        self
+    }
+
+    /// Says whether its producer is known to give no number to two entries within an epoch, as it is by default. If not, a
+    /// run from before the last five is [refused](Refusal::OutOfSequence), since it may be no repeat.
+    pub fn with_unique_numbers(mut self, has_unique_numbers: bool) -> Self {
+        self.header.has_unique_numbers = has_unique_numbers;
         self
     }
 

@@ -14,7 +14,7 @@ use crate::context::NodeContext;
 use crate::diagnostics::QueueSize;
 use crate::lane::log::{OnCommit, PendingAppend};
 use crate::messages::ConnectionId;
-use crate::state::{Change, DedupStatus};
+use crate::state::{Assurances, Change, DedupStatus};
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
 
 /// How far back the wait queue looks to tell which kind of append is crowding it.
@@ -236,8 +236,8 @@ impl Head {
         if let Body::Run(header, entries) = &pending.append.body {
             self.builder.state.producers.check_renumbering(&run, &batch, header.answered_before, entries)?;
         }
-        let may_be_first = pending.append.body.run().is_some_and(|it| !it.follows_unacknowledged);
-        self.builder.state.producers.check(&run, &batch, may_be_first, capacity)
+        let assurances = pending.append.body.run().map(Assurances::of).unwrap_or_default();
+        self.builder.state.producers.check(&run, &batch, assurances, capacity)
     }
 
     /// Checks an append against the limits, its writer's fence and the space on disk.
