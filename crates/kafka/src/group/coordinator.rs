@@ -18,6 +18,7 @@ use sennit::{Bookmark, Origin};
 use tokio::time::{sleep, timeout_at};
 use tracing::{debug, warn};
 
+use super::commit_order::CommitOrder;
 use super::log::Log;
 use super::membership::{Identity, Joiner, Membership, text};
 use super::standby::revoke;
@@ -49,6 +50,7 @@ pub struct Coordinator {
     live: Mutex<Option<Live>>,
     /// Held during [`overrule_others`].
     overruling: tokio::sync::Mutex<()>,
+    commit_order: Mutex<CommitOrder>,
 }
 
 #[derive(Default)]
@@ -98,7 +100,12 @@ impl Coordinator {
             let members = Membership::unlisted(group.activity.protocol_type.clone(), logged_ms, heard_at);
             live.groups.insert(name.clone(), LiveGroup { logged: None, ..LiveGroup::new(members) });
         }
-        Self { log, live: Mutex::new(Some(live)), overruling: Default::default() }
+        Self {
+            log,
+            live: Mutex::new(Some(live)),
+            overruling: Default::default(),
+            commit_order: Mutex::default(),
+        }
     }
 
     /// Every request that is waiting, or comes later, is told to find the coordinator again.
@@ -320,6 +327,7 @@ impl Coordinator {
         who: Identity<'_>,
         generation: i32,
         commits: BTreeMap<PartitionName, Commit>,
+        received_at: Instant,
     ) -> Result<(), ResponseError> {
         // No region may have a commit before what was consumed, or produced from that.
         self.log.client().barrier().await.map_err(unavailable)?;
@@ -339,7 +347,11 @@ impl Coordinator {
             if goes_back && members.is_adopted(who.id) {
                 return Err(ResponseError::IllegalGeneration);
             }
-            members.admit_commit(who, generation, now).map(|()| self.log.next_version(change.claim.term))
+            members.admit_commit(who, generation, now)?;
+            match self.commit_order.lock().admit(name, commits.keys(), received_at, now) {
+                true => Ok(self.log.next_version(change.claim.term)),
+                false => Err(ResponseError::CoordinatorLoadInProgress),
+            }
         })?;
         change.commits =
             commits.into_iter().map(|(partition, commit)| (partition, (version, commit))).collect();
@@ -470,6 +482,7 @@ impl Coordinator {
             let elapsed = aged_at.elapsed();
             aged_at += elapsed;
             self.log.state().age(elapsed);
+            self.commit_order.lock().forget_old(aged_at);
             // Whatever fails here is tried again in the next round.
             join_all(self.review().iter().map(|name| self.log_roster(name))).await;
             let retired = retired.lock().clone();

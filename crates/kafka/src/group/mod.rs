@@ -11,11 +11,13 @@
 //! | `log` | How is that read and written, and how are coordinators fenced? |
 //! | `takeover` | How does a group come to this region? |
 //! | `standby` | How is a member stopped that goes on working here? |
+//! | `commit_order` | Has a later commit overtaken this one? |
 //! | `coordinator`, `coordinators` | Who holds a shard's groups, and what does it log? |
 //! | `offsets` | What does a commit mean, here and in another region? |
 //! | `filter` | Which records does a group that has moved not need again? |
 //! | `streams` | Whose state counts, once two regions have had a group? |
 
+mod commit_order;
 mod consumer;
 mod coordinator;
 mod coordinators;

@@ -97,7 +97,7 @@ async fn store(
         }
     }
     if !commits.is_empty() {
-        coordinator.commit(group, who, generation, commits).await?;
+        coordinator.commit(group, who, generation, commits, caller.presence.received_at()).await?;
     }
     Ok(refusals)
 }
