@@ -4,24 +4,28 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** An overruled lane gives its lost records' offsets to new ones. A Kafka consumer that assigns its own partitions, or stores its own offsets, may go on at an old offset and skip those.
+**What happens.** After an overrule, a consumer of a merged topic that keeps its own offsets can skip new records. That takes a lane on which its topics have only partitions that were added after their creation.
 
-**How to avoid it.** Stop producers before an overrule. Afterwards, move each such consumer that is beyond its partition's end back to that end.
+**How to avoid it.** Consume merged topics in a group, or move the consumer back after an overrule.
 
-**How it showed.** In an independent test of overrules, a lane lost 50 records that a group had committed. The group then skipped 50 of 100 new ones, with no error.
+**How it showed.** In an independent test of overrules, a lane lost 50 records that a group had committed. The group then skipped 50 of 100 new ones, with no error. So did a consumer that assigned itself the partition.
 
-**Cause.** In its own region a commit was answered with its raw offset, and a running member kept its own.
+**Cause.** The lane gave its lost records' offsets to new ones, and a fetch names only an offset.
 
-**Fix.** A commit from before an overrule of its lane is answered by its bookmark, as another region's is. An overrule also dismisses the members of every group in the region, which begin again from their commits. Each roster records the overrules that its members joined after.
+**Fix for groups.** A commit from before an overrule of its lane is answered by its bookmark, as another region's is. An overrule also dismisses the members of every group in the region, which begin again from their commits. Each roster records the overrules that its members joined after.
 
-**Cost.** Each overrule makes every Kafka group rebalance, and repeat what it had not committed.
+**Fix for other consumers.** An overruled lane logs the place from which it goes on. Brokers leave a hole of 2^36 offsets there (`offset_map.rs`), and a fetch from inside a hole gets the first record after it. The map counts each lane's overrules, so the hole is wider if the lane has lost the record of an earlier one. The log's own offsets are as before.
 
-**What is left.** A fetch names only an offset, and no broker can tell an old 51 from a new one. Three remedies were considered, and none was built, for lack of time:
-
-| Remedy | What it takes |
+| Rejected | Why |
 |---|---|
-| Leader epochs (KIP-320) | Every client begins to validate its place at each change of leader. It does nothing for one that stores a bare offset. |
-| Raise the partition's base, as for a new topic of an old name | Intact records change their offsets, and consumers repeat or skip them all. |
-| Leave a hole in the lane's totals | This is the whole fix. Every count and backlog, and the broker's numbering, assume that there are no holes. |
+| Leader epochs (KIP-320) | Every client would validate its place at each change of leader. They do nothing for one that stores a bare offset. |
+| Raise the partition's base, as for a new topic of an old name | Intact records would change their offsets. |
+| A hole in the lane's totals | Every count and backlog assumes that there is none. |
 
-**Tests.** `restores/a_kafka_group_skips_new_records_after_an_overrule.py` and `restores/a_running_kafka_consumer_skips_after_an_overrule.py`. With `--alone`, the second is expected to fail.
+**Cost.** Each overrule makes every Kafka group rebalance, and repeat what it had not committed. Format 7 has a new change and two new fields, and clients have a new request. Only a lane that has been overruled is asked.
+A consumer before a hole shows it as lag, and an offset that was never given out is not out of range if it is in a hole. To place a hole takes a count, which may read the bucket, once for each of a broker's clients.
+If the lane lost everything, consumers that keep their own offsets repeat what it gets back from other regions. A restore closes the holes, and answers commits beyond them by their bookmarks. That is from reading.
+
+**Why the rest is left.** A merged topic has holes for the lanes of its topics' first partitions. If it had them for all, a raise onto a lane that was once overruled would change its offsets, and brokers would disagree until all had heard of the raise. Nothing orders a raise against an overrule.
+
+**Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.

@@ -43,6 +43,8 @@ def case(folder):
 
     kept, stale = {"0": 0} | produce(cluster, topic, "kept", 5), []
     for label in ("first", "second"):
+        time.sleep(10)
+        rig.nodes = cluster.replicas(rig.lane)
         rig.take_snapshots()
         produce(cluster, topic, "lost", 50)
         stale.append([max(read(cluster, name, 0).values()) + 1 for name in (topic, merged)])
