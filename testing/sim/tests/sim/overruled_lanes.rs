@@ -189,11 +189,15 @@ fn a_gateway_learns_the_offset_from_which_a_lane_went_on() {
         found
     };
     assert_eq!(run_in(&mut world, &gateway, append_and_look), []);
-    let first = copy_disks(&mut world, Lane(2));
+    world.run_for(SECOND);
+    let (first_members, first) = (world.replicas(EAST, Lane(2)), world.back_up_region(EAST));
     for overrules in [1, 2] {
         run_in(&mut world, &gateway, append_and_look);
-        lose_and_overrule(&mut world, Lane(2), &first);
+        let members = [first_members.clone(), world.replicas(EAST, Lane(2))].concat();
+        let copies = Vec::from_iter(first.iter().filter(|(node, _)| members.contains(node)).cloned());
+        lose_and_overrule(&mut world, Lane(2), &copies);
         assert_eq!(run_in(&mut world, &gateway, append_and_look), [(2, 1, overrules)]);
+        world.run_for(30 * SECOND);
     }
     let later = copy_disks(&mut world, Lane(2));
     run_in(&mut world, &gateway, append_and_look);
