@@ -14,8 +14,8 @@
 
 **Fix.** `take_turns` counts each token's time on HTTP's thread. After 5 ms, all else that is ready runs first. A cluster without tokens is as it was.
 
-**What is left.** Kafka's listener had turns too. That was undone, since it let [a woken broker append old records](bug-3802-a-busy-woken-node-appended-old-requests.md). No test shows its waits.
+**What is left.** Kafka's listener had turns too. That was undone, since it let [a woken broker append old records](bug-3802-a-busy-woken-node-appended-old-requests.md). With 200 connections that fetch from 2,000 topics each, another token's appends took 0.4 to 1.9 s. With one, they took 30 ms at most.
 
 **Cost.** Two readings of the clock each time that a connection runs. It was not measured.
 
-**Test.** `a_token_gets_no_more_turns_for_having_more_connections`.
+**Test.** `a_token_gets_no_more_turns_for_having_more_connections`. For Kafka, `access/one_tokens_kafka_connections_hold_up_another.py` is expected to fail.
