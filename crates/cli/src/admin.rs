@@ -280,7 +280,7 @@ async fn reports_of_all(clients: &[Client]) -> anyhow::Result<Reports> {
         futures::future::join_all(clients.iter().map(async |it| (it.origin(), it.reports().await))).await;
     let answers = reports.iter().flat_map(|(_, nodes)| nodes).filter_map(|(_, report)| report.as_ref());
     ensure!(
-        answers.map(|report| usize::from(report.routes.origins)).all(|regions| regions <= clients.len()),
+        answers.map(|report| report.routes.regions.len()).all(|regions| regions <= clients.len()),
         "the cluster has a region that this cluster file lacks; use a newer one"
     );
     Ok(reports)
@@ -416,7 +416,7 @@ fn check_all_know_of<'a>(
     region: &Client,
     nodes: impl Iterator<Item = &'a (NodeInfo, Option<Report>)>,
 ) -> anyhow::Result<()> {
-    let is_unaware = |report: &Report| report.routes.origins <= region.origin().0;
+    let is_unaware = |report: &Report| report.routes.regions.len() <= region.origin().0.into();
     let unaware = nodes.filter(|(_, report)| report.as_ref().is_some_and(is_unaware));
     let unaware = Vec::from_iter(unaware.map(|(node, _)| node.name.as_str()));
     ensure!(

@@ -139,7 +139,7 @@ impl Retirement {
 
     /// `reports` has, for each origin, those of its nodes that answered.
     pub fn decide(&mut self, elapsed: Duration, reports: &[Vec<Report>]) -> Result<Step, RetireError> {
-        if reports.iter().flatten().any(|it| usize::from(it.routes.origins) > reports.len()) {
+        if reports.iter().flatten().any(|it| it.routes.regions.len() > reports.len()) {
             return Err(RetireError::RegionMissing);
         }
         let survey = Survey::new(&self.cluster, self.region, reports);

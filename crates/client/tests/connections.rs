@@ -177,3 +177,23 @@ async fn a_region_that_is_down_is_reported() {
     let status = Status::gather(&[Client::start(options).unwrap()]).await;
     assert_eq!((status.healthy, status.problems[0].as_str()), (false, "east-1 is down"));
 }
+
+/// BUG-3970. The second routes are those of a node that has yet to restart with the new cluster file.
+#[tokio::test]
+async fn a_running_client_names_a_region_that_was_added_later() {
+    let (listener, options) = listen().await;
+    let (client, mut peer) = tokio::join!(Client::connect(options), Peer::welcome(&listener));
+    let client = client.unwrap();
+    for (version, names) in [(2, &["east", "south"][..]), (3, &["east"])] {
+        let lanes = vec![Route { generation: Generation(1), replicas: vec![NodeId(1)] }; 2];
+        let regions = names.iter().map(|name| name.to_string()).collect();
+        let routes = Routes { version: (1, version), lanes, regions, ..Routes::default() };
+        peer.say(Response::Routes(Box::new(routes))).await;
+        // The receipt comes after the routes.
+        let pending = client.session().submit(0, "entry").await;
+        let append = peer.next_append().await.unwrap();
+        peer.acknowledge(append).await;
+        pending.await.unwrap();
+        assert_eq!([0, 1].map(|origin| client.region_name(Origin(origin))), ["east", "south"]);
+    }
+}

@@ -437,8 +437,8 @@ pub struct Routes {
     pub nodes: Vec<NodeInfo>,
     /// Indexed by lane, the epoch lane last. Empty until the lanes have been placed.
     pub lanes: Vec<Route>,
-    /// How many origins the node knows of, which may be more than the client's cluster file lists.
-    pub origins: u8,
+    /// The regions' names in the node's cluster file, by origin. They may be more than the client's file lists.
+    pub regions: Vec<String>,
     /// Why the node takes no appends, if the cause is the whole region's.
     pub outage: Option<Outage>,
     /// The limit in the node's cluster file.

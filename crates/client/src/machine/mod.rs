@@ -90,8 +90,8 @@ pub use self::topics::{AwaitTopic, CreateTopic, DeleteTopic, FindTopics, ResizeT
 pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;
-pub(crate) use self::view::region_name;
 use self::view::{Reach, View};
+pub(crate) use self::view::{region_name, region_name_among};
 
 /// One client of one region.
 pub struct ClientCore {
@@ -427,6 +427,10 @@ impl ClientCore {
     /// How many regions the client has heard of. That includes the origin of all that it has read.
     pub(crate) fn origins(&self) -> u8 {
         self.view.origins
+    }
+
+    pub fn region_name(&self, origin: Origin) -> String {
+        self.view.region_name(origin)
     }
 
     pub(crate) fn timeout(&self) -> Duration {

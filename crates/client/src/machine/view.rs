@@ -62,6 +62,8 @@ pub struct View {
     pub origin: Origin,
     /// How many origins the cluster file, the routes or any links have shown there to be.
     pub origins: u8,
+    /// The longest list of regions' names that a node has given. A node's routes come before any of its entries.
+    region_names: Vec<String>,
     pub tuning: Tuning,
     pub random: fastrand::Rng,
     pub routes: Routes,
@@ -113,6 +115,7 @@ impl View {
         let mut view = Self {
             layout: cluster.layout().of(origin),
             origins: cluster.regions.len() as u8,
+            region_names: Vec::new(),
             cluster,
             origin,
             tuning,
@@ -291,12 +294,18 @@ impl View {
         // A head refuses a whole batch for one entry that is over its limit, and any node may become the head.
         let limits = self.offers.values().filter_map(|routes| routes.max_entry_bytes);
         self.layout.max_entry_bytes = limits.min().unwrap_or(self.layout.max_entry_bytes);
+        // Amid a rolling restart, the best routes may be from a node that has yet to hear of a new region.
+        for routes in self.offers.values() {
+            if routes.regions.len() >= self.region_names.len() {
+                self.region_names.clone_from(&routes.regions);
+            }
+        }
         let best = self.offers.values().max_by_key(|routes| (!routes.lanes.is_empty(), routes.version));
         let Some(routes) = best.cloned() else {
             return Vec::new();
         };
         let is_older = routes.version.0 == self.routes.version.0 && routes.version < self.routes.version;
-        self.origins = self.origins.max(routes.origins.min(MAX_ORIGINS as u8));
+        self.origins = self.origins.max(routes.regions.len().min(MAX_ORIGINS) as u8);
         if is_older || routes.lanes.len() < self.routes.lanes.len() {
             return Vec::new();
         }
@@ -365,11 +374,18 @@ impl View {
     }
 
     pub fn region_name(&self, origin: Origin) -> String {
-        region_name(&self.cluster, origin)
+        region_name_among(&self.cluster, &self.region_names, origin)
     }
 }
 
-/// A region that was added after the cluster file was written goes by its number.
+/// The name of a region that the cluster file lists.
 pub fn region_name(cluster: &Cluster, origin: Origin) -> String {
-    cluster.region(origin).map_or_else(|| format!("region-{origin}"), |region| region.name.clone())
+    region_name_among(cluster, &[], origin)
+}
+
+/// A region that was added after the cluster file was written has the name that a node's routes give it.
+/// Only one that no node has named goes by its number.
+pub fn region_name_among(cluster: &Cluster, routed: &[String], origin: Origin) -> String {
+    let name = cluster.region(origin).map(|region| &region.name).or(routed.get(usize::from(origin.0)));
+    name.cloned().unwrap_or_else(|| format!("region-{origin}"))
 }

@@ -4,7 +4,6 @@ use sennit_wire::{Epoch, Lane, Origin, StreamState};
 use serde::Serialize;
 
 use super::region::RegionReports;
-use crate::machine::region_name;
 
 /// Lag below this is the link's own, and needs no explaining.
 const NOTABLE_MS: u64 = 1000;
@@ -94,7 +93,7 @@ impl Lag {
         let is_serving = |from: &RegionReports| layout.all_lanes().all(|lane| from.waiting(lane).is_none());
         let is_impostor = to.views_of(origin).any(|view| view.is_recreated);
         let mut lag = Self {
-            from: region_name(to.cluster, origin),
+            from: to.region_name(origin),
             to: to.name.clone(),
             lag_ms: lanes.iter().map(|lane| lane.lag_ms).max().unwrap_or_default(),
             estimated: !from.is_some_and(is_serving) || to.waiting(layout.epoch_lane()).is_some(),
@@ -108,7 +107,7 @@ impl Lag {
         let reaches = |relay: &RegionReports| relay.views_of(origin).any(|view| view.reachable);
         let is_relay = |source: &Origin| *source != origin && region(*source).is_none_or(reaches);
         let relay = lanes.iter().filter_map(|lane| lane.source).find(is_relay);
-        let relay = relay.map(|relay| region_name(to.cluster, relay));
+        let relay = relay.map(|relay| to.region_name(relay));
         let other_version = to.reports().flat_map(|report| &report.other_versions).find(|it| it.0 == origin);
         lag.cause = if to.has_retired(origin) {
             Some(format!("{} is retired", lag.from))

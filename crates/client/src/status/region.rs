@@ -13,7 +13,7 @@ use super::{
     BucketStatus, CATCHING_UP, GIVEN_NO_LANES, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING,
     RegionStatus, Reports, SettingsStatus, Status, UNLEARNED, UNSURE, WAITING,
 };
-use crate::machine::region_name;
+use crate::machine::{region_name, region_name_among};
 
 /// A reservation younger than this is just an atomic append under way.
 const OLD_RESERVATION_MS: u64 = 1000;
@@ -95,6 +95,12 @@ impl<'a> RegionReports<'a> {
     pub fn knows_unlisted_region(&self) -> bool {
         let mut views = self.reports().flat_map(|report| &report.regions);
         views.any(|it| it.met && self.cluster.region(it.origin).is_none() && !self.has_retired(it.origin))
+    }
+
+    /// The name of any region that these nodes know of, though the asker's cluster file may lack it.
+    pub fn region_name(&self, origin: Origin) -> String {
+        let routed = self.reports().map(|report| report.routes.regions.as_slice()).max_by_key(|it| it.len());
+        region_name_among(self.cluster, routed.unwrap_or_default(), origin)
     }
 
     pub fn has_retired(&self, origin: Origin) -> bool {
@@ -400,7 +406,7 @@ impl<'a> RegionReports<'a> {
     fn name_losses<'b>(&self, losses: impl Iterator<Item = &'b Damage>) -> Option<String> {
         const NAMED: usize = 4;
         let name = |Damage { stream, first, last }: &Damage| {
-            let origin = region_name(self.cluster, stream.origin);
+            let origin = self.region_name(stream.origin);
             format!("records {first} to {last} of lane {} from {origin}", stream.lane)
         };
         let mut names = Vec::from_iter(losses.map(name));
@@ -484,7 +490,7 @@ impl<'a> RegionReports<'a> {
 
     /// Says where this region's history conflicts with another's. Returns whether it has lost its own.
     fn describe_histories(&self, problems: &mut Vec<String>) -> bool {
-        let name = |origin| region_name(self.cluster, origin);
+        let name = |origin| self.region_name(origin);
         let witnesses: BTreeSet<_> = self.reports().flat_map(|it| &it.controller.regions_ahead).collect();
         for witness in &witnesses {
             problems.push(format!(
@@ -580,7 +586,7 @@ impl<'a> RegionReports<'a> {
             damaged.sort_by_key(|damage| (damage.stream, damage.first, damage.last));
             damaged.dedup();
             for Damage { stream, first, last } in &damaged {
-                let origin = region_name(self.cluster, stream.origin);
+                let origin = self.region_name(stream.origin);
                 let remedy =
                     format!("; to go on without them, run `sennit admin accept-loss --region {origin}`");
                 let remedy = if stream.origin == self.origin { &remedy } else { "" };

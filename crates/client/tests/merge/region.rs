@@ -81,8 +81,13 @@ impl Region {
             (ClientCore::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
         let lanes = vec![Route { generation: Generation(1), replicas: NODES.into() }; usize::from(lanes) + 1];
         NODES.iter().for_each(|node| client.handle_connected(now, *node));
-        let routes =
-            Routes { version: (1, 1), nodes, lanes, origins: world.sites.len() as u8, ..Routes::default() };
+        let routes = Routes {
+            version: (1, 1),
+            nodes,
+            lanes,
+            regions: vec![String::new(); world.sites.len()],
+            ..Routes::default()
+        };
         client.handle_response(now, NODES[0], Response::Routes(Box::new(routes)));
         client.handle_response(
             now,

@@ -426,7 +426,7 @@ impl ClusterMap {
             version: self.routes_version(),
             nodes: self.present_nodes().map(|node| self.nodes[&node].0.clone()).collect(),
             lanes: self.lanes.iter().map(route).collect(),
-            origins: cluster.regions.len() as u8,
+            regions: cluster.regions.iter().map(|region| region.name.clone()).collect(),
             outage: None,
             max_entry_bytes: Some(cluster.max_entry_bytes),
             restores: self.restores,
