@@ -9,7 +9,7 @@ use crate::disk::{Disk, read_or_zero};
 use crate::format::BLOCK_BYTES;
 use crate::format::index::ExtentTable;
 use crate::format::names::SegmentId;
-use crate::format::pack::parity::{self, Stripes};
+use crate::format::pack::parity::Stripes;
 use crate::format::pack::{Block, POINTER_BYTES, PackDirectory, PackTable, PackedShard, Section};
 use crate::span::{ReadFault, Span};
 
@@ -58,7 +58,17 @@ pub struct PackedSpan<'a> {
 
 impl<'a> PackedSpan<'a> {
     pub fn open(span: &'a Span, disk: &'a dyn Disk) -> Result<Self, ReadFault> {
-        let ExtentTable::Packed(fragment) = span.extent.table else { unreachable!("the span is of a pack") };
+        Self::open_at(span, disk, table_of(span))
+    }
+
+    /// The same, for an extent whose table may be damaged.
+    pub fn open_mended(span: &'a Span, disk: &'a dyn Disk) -> Result<Self, ReadFault> {
+        let copies = PackTable::copies(table_of(span));
+        let or_copy = |opened: Result<_, _>, copy| opened.or_else(|_| Self::open_at(span, disk, copy));
+        copies.into_iter().fold(Self::open(span, disk), or_copy)
+    }
+
+    fn open_at(span: &'a Span, disk: &'a dyn Disk, fragment: Section) -> Result<Self, ReadFault> {
         let mut packed = Self { span, disk, table: PackTable::default() };
         let table = fragment.value::<PackTable>(fragment.offset, &packed.read(fragment.range())?);
         let table = table.filter(|table| table.covers(span.extent.first, span.extent.last));
@@ -127,23 +137,27 @@ impl<'a> PackedSpan<'a> {
         let (stripes, mut reads) =
             (Stripes::of(self.table.blocks[0].headers.offset.min(end)..end), Vec::new());
         for section in sections_of(block) {
-            let mut stored = self.read(section.range())?;
-            if !section.is_intact(&stored) {
-                for (group, parity) in stripes.groups_of(section.range()) {
-                    let (offset, group, parity) = (group.start, self.read(group)?, self.read(parity)?);
-                    parity::mend(
-                        section.offset,
-                        &mut stored,
-                        |it| section.is_intact(it),
-                        offset,
-                        &group,
-                        parity,
-                    );
-                }
-            }
-            reads.push((section.offset, stored));
+            let stored = self.read(section.range())?;
+            let is_intact = section.is_intact(&stored);
+            reads.push(if is_intact {
+                (section.offset, stored)
+            } else {
+                self.read_mended(&stripes, section)?
+            });
         }
         self.rows_in(&reads, block, &block.frames.all())
+    }
+
+    /// The groups that have the section, and their offset.
+    fn read_mended(&self, stripes: &Stripes, section: Section) -> io::Result<(u64, Vec<u8>)> {
+        let (mut offset, mut mended) = (section.offset, Vec::new());
+        for group in stripes.groups_of(section.range()) {
+            let mut data = self.read(group.data.clone())?;
+            group.mend(&mut data, &self.read(group.parity.clone())?);
+            offset = offset.min(group.data.start);
+            mended.extend(data);
+        }
+        Ok((offset, mended))
     }
 
     pub fn prefetch(&self, block: &Block, frames: &[Section]) {
@@ -163,6 +177,11 @@ impl<'a> PackedSpan<'a> {
     fn all_damaged(&self) -> ReadFault {
         self.damaged(self.span.extent.first..=self.span.extent.last)
     }
+}
+
+fn table_of(span: &Span) -> Section {
+    let ExtentTable::Packed(table) = span.extent.table else { unreachable!("the span is of a pack") };
+    table
 }
 
 /// The ranges that hold a block's headers and these frames, with those that are close together joined.

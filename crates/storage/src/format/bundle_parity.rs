@@ -6,22 +6,20 @@
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Record, checksum};
+use sennit_wire::Record;
 
 use super::BLOCK_BYTES;
 use super::index::Location;
 use super::item::{HEADER_BYTES, Item, ItemHeader, ItemKind, MetaRecord};
 use super::names::SegmentId;
-use super::pack::parity::{self, ParityWriter, Stripes};
+use super::pack::parity::{self, Stripes};
 use crate::disk::{Disk, read_or_zero};
 
 /// The first format that has it.
 pub const SINCE: u32 = 7;
 
 pub fn of(location: Location, bundle: &Record) -> Bytes {
-    let mut writer = ParityWriter::default();
-    writer.add(location.body_at(), bundle.bytes());
-    writer.finish().into()
+    parity::of(location.body_at(), bundle.bytes()).into()
 }
 
 /// The bundle whose item is at this offset, unless its damage is more than its parity can mend. It reads no item of `max_bytes` or more.
@@ -42,7 +40,7 @@ pub fn read_mended(
         read_or_zero(disk, &id.file_name(), offset + HEADER_BYTES as u64, &mut body)?;
         Ok(Some((header, body)))
     };
-    let Some((header, damaged)) = read_item(offset, ItemKind::History)? else { return Ok(None) };
+    let Some((header, mut body)) = read_item(offset, ItemKind::History)? else { return Ok(None) };
     let location = Location { offset, body_bytes: header.body_bytes };
     let (start, end) = (location.body_at(), location.end());
     // The bundle may have ended its write, and the next begins a block.
@@ -53,12 +51,10 @@ pub fn read_mended(
     let next = next.and_then(|(header, body)| header.item(&body));
     let Some(Item::MetaRecord(meta)) = next else { return Ok(None) };
     let MetaRecord::Parity(stripes) = *meta else { return Ok(None) };
-    let (mut body, is_intact) = (damaged.clone(), |body: &[u8]| checksum(body) == header.body_sum);
-    for (group, stripe) in Stripes::of(start..end).groups_of(start..end) {
-        let stripe =
-            stripes.get((stripe.start - end) as usize..(stripe.end - end) as usize).unwrap_or_default();
-        let bytes = &damaged[(group.start - start) as usize..(group.end - start) as usize];
-        parity::mend(start, &mut body, is_intact, group.start, bytes, stripe.to_vec());
+    for group in Stripes::of(start..end).groups_of(start..end) {
+        let parity = stripes.get((group.parity.start - end) as usize..(group.parity.end - end) as usize);
+        let data = &mut body[(group.data.start - start) as usize..(group.data.end - start) as usize];
+        group.mend(data, parity.unwrap_or_default());
     }
     Ok(if let Some(Item::History(bundle)) = header.item(&body) { Some(bundle) } else { None })
 }

@@ -179,7 +179,7 @@ impl BackgroundJob {
                 BackgroundOutcome::Mended(span.extent.stream, piece, rows)
             }
             Self::Mend(piece, span) => {
-                let rows = PackedSpan::open(&span, disk).map(|packed| {
+                let rows = PackedSpan::open_mended(&span, disk).map(|packed| {
                     packed
                         .blocks(span.first)
                         .flat_map(|(_, block)| packed.mended_rows(block))

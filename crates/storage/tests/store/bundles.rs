@@ -97,8 +97,7 @@ fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
     rig.store.add(bundle_of(REMOTE, 1..=20));
     rig.fill(REMOTE, 21..=22);
     // That is more than its parity can mend.
-    rig.spoil_entry(7);
-    rig.spoil_entry(17);
+    (0..300).for_each(|_| rig.spoil(b"..."));
     assert_eq!(rig.ask(REMOTE, from(1), Want::Chunks(only(0)), 1), Answer::Missing);
     assert_eq!(rig.gaps(REMOTE), [(1, 20)]);
     rig.fill(REMOTE, 1..=5);

@@ -376,16 +376,48 @@ fn a_pack_mends_a_bad_byte_or_sector_by_itself() {
     assert_mends(compacting(), &noises(1..=300), |rig, name, offset| rig.flip(name, offset));
     for count in [1000, 4000] {
         assert_mends(Options::default(), &noises(1..=count), |rig, name, offset| {
-            rig.disk.write_at(name, offset as u64 / 4096 * 4096, &[0; 4096]).unwrap()
+            zero_sectors(rig, name, offset, 1)
         });
     }
+}
+
+fn zero_sectors(rig: &Rig, name: &str, offset: usize, count: usize) {
+    rig.disk.write_at(name, offset as u64 / 4096 * 4096, &vec![0; count * 4096]).unwrap()
+}
+
+/// BUG-3098.
+#[test]
+fn two_bad_sectors_or_scattered_bytes_cost_no_whole_block() {
+    for bytes in [2, 15] {
+        assert_mends(Options::default(), &noises(1..=1000), |rig, name, offset| {
+            (offset..).step_by(5000).take(bytes).for_each(|offset| rig.flip(name, offset))
+        });
+    }
+    assert_mends(Options::default(), &noises(1..=4000), |rig, name, offset| {
+        zero_sectors(rig, name, offset, 2)
+    });
+}
+
+/// BUG-3098. Nothing in an extent can be found without its table, whose two copies end the extent.
+#[test]
+fn a_bad_table_costs_no_extent() {
+    assert_mends(Options::default(), &noises(1..=1000), |rig, name, _| {
+        let contents = rig.contents(name);
+        let is_repeated = |at: &usize| {
+            (40..400).any(|length| {
+                contents.get(at + length..at + 2 * length).is_some_and(|it| contents[*at..].starts_with(it))
+            })
+        };
+        let table = (contents.len() - 1000..contents.len()).find(is_repeated);
+        rig.flip(name, table.expect("the table has no copy") + 20)
+    });
 }
 
 #[test]
 #[ignore = "open bug: BUG-3098"]
 #[should_panic(expected = "whole records were given up")]
-fn open_bug_two_bad_sectors_cost_no_whole_block() {
-    assert_mends(Options::default(), &noises(1..=1000), |rig, name, offset| {
-        [offset, offset + 5000].into_iter().for_each(|offset| rig.flip(name, offset))
+fn open_bug_three_bad_sectors_cost_no_whole_block() {
+    assert_mends(Options::default(), &noises(1..=4000), |rig, name, offset| {
+        zero_sectors(rig, name, offset, 3)
     });
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! pack       pointer  extent…  directory  directory  pointer
-//! extent     block…  shard page…  [parity]  table      consecutive rows of one stream
+//! extent     block…  shard page…  [parity]  table  table    consecutive rows of one stream
 //! block      headers  frame…                 about 256 KiB of those rows
 //!
 //! directory  each extent's stream, range of records, last stream state and table
@@ -29,7 +29,7 @@ use sennit_wire::{Decoder, Index, Shard, Stamp, Stream, StreamState, Wire};
 pub use self::block::Block;
 pub use self::section::{PackOutput, Section};
 pub use self::writer::PackWriter;
-use super::{MAX_NUMBER, blob};
+use super::{BLOCK_BYTES, MAX_NUMBER, blob};
 use crate::counted::ListedSize;
 
 /// A pointer is a blob that holds the directory's section, padded to this size.
@@ -97,6 +97,12 @@ impl PackDirectory {
 }
 
 impl PackTable {
+    /// Where its second copy may be: just after it, or in the next disk block. A pack from before format 7 has none.
+    pub fn copies(first: Section) -> [Section; 2] {
+        let end = first.range().end;
+        [end, end.checked_next_multiple_of(BLOCK_BYTES).unwrap_or(end)].map(|offset| first.copied_to(offset))
+    }
+
     /// Whether its blocks are consecutive, and cover these records.
     pub fn covers(&self, first: Index, last: Index) -> bool {
         let Some((front, back)) = self.blocks.first().zip(self.blocks.last()) else { return false };

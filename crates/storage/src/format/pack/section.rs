@@ -7,6 +7,8 @@ use std::ops::Range;
 use sennit_wire::{Wire, checksum};
 use zstd::bulk::{Compressor, Decompressor};
 
+use crate::format::BLOCK_BYTES;
+
 /// Higher levels gain little on sections this small. See journal/102.
 const ZSTD_LEVEL: i32 = 1;
 
@@ -43,6 +45,11 @@ impl PackOutput {
         self.offset + self.bytes.len() as u64
     }
 
+    /// Adds zeros, so that what follows shares no disk block with what went before.
+    pub fn pad(&mut self) {
+        self.bytes.resize((self.end().next_multiple_of(BLOCK_BYTES) - self.offset) as usize, 0);
+    }
+
     pub fn put(&mut self, plain: &[u8]) -> Section {
         assert!(plain.len() <= MAX_PLAIN_BYTES, "a chunk of {} bytes could not be read back", plain.len());
         let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain));
@@ -57,6 +64,10 @@ impl PackOutput {
 impl Section {
     pub fn range(&self) -> Range<u64> {
         self.offset..self.offset.saturating_add(self.stored_bytes.into())
+    }
+
+    pub fn copied_to(self, offset: u64) -> Self {
+        Self { offset, ..self }
     }
 
     /// Whether these are the bytes that were stored at its range.

@@ -13,15 +13,15 @@ use super::{
     Block, MAX_EXTENT_BLOCKS, POINTER_BYTES, PackDirectory, PackListing, PackTable, PackedShard, Section,
 };
 use crate::counted::{CountedBytes, ListedSize};
-use crate::format::{BLOCK_BYTES, blob};
+use crate::format::blob;
 
 /// A read of any of a block's rows parses the headers of all.
 const MAX_BLOCK_ROWS: usize = 256;
 
 const SHARDS_IN_A_PAGE: usize = 512;
 
-/// A pack this large spends some padding on keeping its two directories in different disk blocks.
-const PADDED_PACK_BYTES: u64 = 1 << 20;
+/// A pack or an extent this large spends some padding on keeping its two directories or tables in different disk blocks.
+const PADDED_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub struct PackWriter {
@@ -141,14 +141,26 @@ impl PackWriter {
         }
         self.add_to_parity(pages_at);
         self.out.bytes.extend(mem::take(&mut self.parity).finish());
+        let extent_bytes = self.out.end() - self.table.blocks[0].headers.offset;
+        let table = mem::take(&mut self.table).to_bytes();
+        let [table, _] = self.put_twice(&table, extent_bytes);
         self.listings.push(PackListing {
             stream: last.header().stream,
             first: *held.start(),
             last: *held.end(),
             stream_state: *last.stream_state(),
             size: mem::take(&mut self.held_size),
-            table: self.out.put(&mem::take(&mut self.table).to_bytes()),
+            table,
         });
+    }
+
+    /// For what `listed_bytes` cannot be read without.
+    fn put_twice(&mut self, plain: &[u8], listed_bytes: u64) -> [Section; 2] {
+        let first = self.out.put(plain);
+        if listed_bytes >= PADDED_BYTES {
+            self.out.pad();
+        }
+        [first, self.out.put(plain)]
     }
 
     pub fn ready_bytes(&self) -> u64 {
@@ -165,13 +177,7 @@ impl PackWriter {
     pub fn finish(mut self, label: Bytes, precedes: u64, rolled_ms: u64) -> Ending {
         self.end_extent();
         let directory = PackDirectory { label, precedes, rolled_ms, listings: mem::take(&mut self.listings) };
-        let encoded = directory.to_bytes();
-        let first = self.out.put(&encoded);
-        if self.out.end() >= PADDED_PACK_BYTES {
-            let padding = self.out.end().next_multiple_of(BLOCK_BYTES) - self.out.end();
-            self.out.bytes.resize(self.out.bytes.len() + padding as usize, 0);
-        }
-        let second = self.out.put(&encoded);
+        let [first, second] = self.put_twice(&directory.to_bytes(), self.out.end());
         let pointers = [(0, pointer(first)), (self.out.end(), pointer(second))];
         Ending { directory, body: self.take_output(), pointers }
     }
