@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::{Answer, Query, RangeSet, Ticket, Want};
-use sennit_wire::{Index, Lane, Origin, Record, Seek, ShardStamps, Stamp, Stream, Time};
+use sennit_wire::{Index, Lane, Origin, Record, Seek, ShardStamps, Stamp, Stream, Time, Tombstone};
 
 use super::backfill::Gap;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
@@ -225,7 +225,7 @@ impl Refill {
     }
 
     /// What to store for a record, from `first` on, that has another region's tombstones. Those that cannot be mended must
-    /// stand only for entries whose loss is accepted, and that no other region is known to have.
+    /// stand only for entries whose loss is or was accepted, and that no other region is known to have.
     pub fn mend(
         &mut self,
         ctx: &mut NodeContext,
@@ -270,8 +270,12 @@ impl Refill {
                 return None;
             }
             record = record.mended_by(own);
-            let is_own = |it: &_| own.iter().flat_map(Record::tombstones).any(|own| own == *it);
-            if foreign_tombstones(&ctx.store, &record).any(|it| it.0 > end && !is_own(&it)) {
+            // Whoever would be given such a tombstone is given one of this region's already.
+            let is_covered = |(index, it): (Index, Tombstone)| {
+                let mut own = own.iter().flat_map(Record::tombstones);
+                own.any(|(at, own)| own.shard == it.shard && at >= index && own.newest >= it.newest)
+            };
+            if foreign_tombstones(&ctx.store, &record).any(|it| it.0 > end && !is_covered(it)) {
                 return None;
             }
         }

@@ -1308,6 +1308,59 @@ fn a_mended_bundle_keeps_every_entry_on_either_side_of_the_loss() {
     }
 }
 
+/// BUG-3930. East and far lose the same three objects, and mend them from central's trimmed bundle. East has a trim of its
+/// own, so compaction joins its tombstones, and far's copy has some that it lacks.
+#[test]
+fn a_copy_with_other_tombstones_than_the_regions_own_repairs_an_earlier_loss() {
+    let mut shape = Shape { trims_shards: true, ..Shape::of(&[1, 1, 1], 1, 3) };
+    (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(Duration::from_millis(100)), 0);
+    let mut world = world_with(shape, Some(200_000));
+    let (far, session) = (Origin(2), world.new_session(EAST));
+    let trim = |world: &mut World, region| {
+        let session = world.new_session(region);
+        let reader = world.read(session, &[1], Start::End, Until::End);
+        world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+        world.trim(session, vec![1.into()], world.reading(reader).bookmark.clone().unwrap());
+        world.outwait(|world| world.unfinished_operation());
+    };
+    world.append_in_turn(session, 1, 1);
+    trim(&mut world, EAST);
+    let (mut kept, mut ends) = (Vec::new(), Vec::new());
+    for _ in 0..7 {
+        let trimmed = world.append_sized(session, &[1], 3000);
+        world.await_append(trimmed).unwrap();
+        ends.push(tip(&world));
+        kept.extend(append(&mut world, 1));
+        world.run_for(Duration::from_millis(300));
+    }
+    await_uploads(&mut world);
+    // So it evicts nothing, and serves its tombstones.
+    world.set_bucket_fault(CENTRAL, BucketFault::DOWN);
+    trim(&mut world, CENTRAL);
+    world.run_for(5 * SECOND);
+    world.allow_losses();
+    let process = world.new_process(EAST);
+    for _ in 0..10 {
+        let (session, mut noise) = (process.client().session(), vec![0; 100_000]);
+        fastrand::Rng::with_seed(world.now().0).fill(&mut noise);
+        world.block_on(&process, async move { session.append(2, noise).await.unwrap() });
+        world.run_for(SECOND / 2);
+    }
+    assert_eq!(holders(&world, ends[5]), 0);
+    for region in [far, EAST] {
+        [1, 3, 5].into_iter().for_each(|round| lose_record(&mut world, region, ends[round]));
+    }
+    for region in [far, EAST] {
+        drop(read_in(&mut world, region, &[0], Start::Beginning));
+        world.run_for(60 * SECOND);
+        assert_eq!(world.accept_losses(region).len(), 3);
+        world.run_for(40 * SECOND);
+    }
+    let store = world.server(world.nodes_of(EAST)[0]).unwrap().store();
+    assert_eq!(Vec::from_iter(store.accepted_losses(STREAM)), [], "both other regions have these");
+    assert_eq!(read(&mut world, 0, Start::Beginning), (kept, Ok(())));
+}
+
 /// BUG-1042. Central has dropped the records, and east's only node has just read them.
 #[test]
 fn a_head_repairs_a_loss_from_its_own_cache() {
