@@ -1,17 +1,20 @@
-# BUG-3743: a group with a live member loses its places at a heal
+# BUG-3743: a group with a live member lost its places at a heal
 
-2027-01-09. Severity: high. Status: **open**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** A heal can drop a live group's places, if the other side's backlog exceeds `retain_bytes`, or this region refused appends for longer than `retain_age`. Its member stores them again within 5 s. If it restarts before then, the group has `Expired`.
-
-**How to avoid it.** Give the group's log, `_group.NAME`, a retention of its own that outlasts any split.
+2027-01-09. Severity: high. Status: **fixed**.
 
 **How it showed.** An independent test of retention appended 20 MB in a split, with `retain_bytes` of 8 MiB. The group expired in all four runs, and for good in the three that restarted its member.
+The same followed a split in which the region had refused appends for longer than `retain_age`.
 
-**The cause.** The places are only in the group's log, which has the region's retention. Storing them every 5 s assumes that appends are taken, and that the horizon cannot pass 5 s of the log at once.
+**The cause.** The places are only in the group's log, which has the region's retention. Storing them every 5 s assumed that appends are taken, and that the horizon cannot pass 5 s of the log at once.
 
-**A remedy, not tried.** Retention could keep a group's log for a least age whatever `retain_bytes` says, and not count the time for which the region refuses appends.
+**The fix.** T11, in `keep/retention/grace.rs`. A group's log keeps its last 15 s whatever its retention, counting only time in which every lane reports that it takes appends. So a full disk, a used-up share and a lane that is down all stop that clock.
+While a horizon is beyond the grace, the log is treated as a topic with a longer retention, and everything else expires by cutoffs.
 
-**The test.** `a_live_group_expires_at_a_heal.py` is expected to fail.
+**Other ways.** To hold the whole region's horizon would keep a full disk full. To give every group's log an hour would make each region with a group rewrite its expired files, and keep an hour of its bucket.
+To keep the last plan for ever would do that without end.
+
+**The cost.** A region with retention and a group logs its ages about once a second. While the grace binds, expired files are rewritten where otherwise they would be deleted, and a bucket keeps its objects.
+It binds for 15 s after the first group is created and after such a heal, and always if the region keeps less than 15 s.
+Three real nodes with `retain_bytes` of 16 MiB took 12 MB/s for 35 s. With a group and without one, they refused nothing, and a disk peaked at 26 MB.
+
+**The tests.** `a_backlog_beyond_retain_bytes_does_not_take_a_live_groups_places` and the two after it, each of which fails without the fix. Mutant 3743. `a_live_group_expires_at_a_heal.py` now passes, with `--age` too.

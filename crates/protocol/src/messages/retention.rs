@@ -51,6 +51,7 @@ pub(crate) struct Usage {
     pub newest_entry: Epoch,
     /// Empty without `retain_bytes`.
     pub sizes: Sizes,
+    pub takes_appends: bool,
     pub sent: HeadTime,
 }
 

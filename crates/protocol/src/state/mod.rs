@@ -57,8 +57,8 @@ pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameEntry, NameOwners
 pub(crate) use self::producers::{Assurances, ProducedRun, Producers};
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
-    AgeSample, Ages, ExplicitCutoffs, Holds, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,
-    age_ms,
+    AgeSample, Ages, ExplicitCutoffs, GRACE_AGE_MS, Holds, Horizon, OrderPlace, RetentionChange,
+    RetentionState, TrimPoint, age_ms,
 };
 pub(crate) use self::seen_commits::SeenCommits;
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};

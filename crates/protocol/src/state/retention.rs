@@ -10,6 +10,9 @@ use sennit_wire::{
 
 use super::legacy::SUSPENSION_AGE_MS;
 
+/// The key of [`RetentionState::topic_ages`] that counts the grace of groups' logs (T11). No topic has an age under a second.
+pub(crate) const GRACE_AGE_MS: u64 = 1;
+
 /// How far applications have trimmed a lane's shards, in each origin's stream.
 pub(crate) type ExplicitCutoffs = BTreeMap<Origin, ShardStamps>;
 

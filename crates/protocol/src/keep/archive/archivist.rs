@@ -14,7 +14,8 @@ use sennit_storage::{
     Upload,
 };
 use sennit_wire::{
-    Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stream, StreamState, Time, Wire,
+    Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stamp, Stream, StreamState, Time,
+    Wire,
 };
 
 use super::cost::poll_scale;
@@ -27,7 +28,9 @@ use super::{CutoffsFile, LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, TopicHorizons, UploadProgress, UploadRequest};
-use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState, RegionUuids, UndoChange, UndoMark};
+use crate::state::{
+    Change, Comparison, ExplicitCutoffs, LaneState, OrderPlace, RegionUuids, UndoChange, UndoMark,
+};
 use crate::timeouts::{
     MANIFEST_REWRITE_INTERVAL, MAX_BACKUP_LAG, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
     UPLOAD_SILENCE_TIMEOUT,
@@ -485,7 +488,9 @@ pub(super) fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
 /// earlier cut needs its undo log.
 fn expired_everywhere(ctx: &NodeContext, log: &Log) -> Epoch {
     let trimmed = ctx.store.trim(ctx.local(log.lane)).through.closed;
-    let topics = TopicHorizons::for_each_lane(ctx, &log.state).and_then(|mut lanes| lanes.pop());
+    let mut default = OrderPlace::default();
+    default[ctx.setup.origin] = Stamp::end_of(trimmed);
+    let topics = TopicHorizons::for_each_lane(ctx, &log.state, &default).and_then(|mut lanes| lanes.pop());
     topics.map_or(trimmed, |topics| trimmed.min(topics.lowest[ctx.setup.origin].epoch()))
 }
 

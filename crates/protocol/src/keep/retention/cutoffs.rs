@@ -17,28 +17,34 @@ use sennit_wire::{
     ShardStamps, SharedCutoff, Stamp, Stream,
 };
 
+use super::grace::{grace_horizon, has_grace};
 use super::size::place_at;
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::messages::TopicHorizons;
 use crate::state::legacy::{SUSPENSION_AGE_MS, can_store_holds, can_store_horizons};
-use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
+use crate::state::{Ages, Change, GRACE_AGE_MS, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
-    /// One for each lane, or none if every topic has the cluster's retention.
-    pub fn for_each_lane(ctx: &NodeContext, state: &LaneState) -> Option<Vec<Self>> {
+    /// One for each lane, or none if every topic may go as far as the region's horizon, `default`.
+    pub fn for_each_lane(ctx: &NodeContext, state: &LaneState, default: &OrderPlace) -> Option<Vec<Self>> {
         let (mut lanes, mut lowest) =
             (vec![Self::default(); ctx.setup.layout.lanes.into()], None::<OrderPlace>);
-        for (topic, entry, retain) in state.catalogue.own_retentions() {
-            let ages = if let Retain::For(age) = retain {
-                state.retention.topic_ages.get(&age_ms(age))
-            } else {
-                None
+        let grace = grace_horizon(ctx, state);
+        let is_grace_binding = !grace.covers(default);
+        for (&topic, entry) in state.catalogue.topics.iter().filter(|(_, it)| !it.is_deleted()) {
+            let place = match entry.definition.retain() {
+                Retain::Default if is_grace_binding && has_grace(entry) => *default,
+                Retain::Default => continue,
+                Retain::Forever => OrderPlace::default(),
+                Retain::For(age) => {
+                    let expired = state.retention.topic_ages.get(&age_ms(age)).map(|it| it.expired);
+                    // Topics share the samples of an age. Only one that was taken after a topic's change counts for it.
+                    let expired = expired.filter(|it| it.stamp.epoch() >= entry.retain_since);
+                    expired.map_or(OrderPlace::default(), |it| place_at(ctx.setup.origin, it.stamp, &it.deps))
+                }
             };
-            // Topics share the samples of an age. Only one that was taken after a topic's change counts for it.
-            let expired = ages.map(|it| it.expired).filter(|it| it.stamp.epoch() >= entry.retain_since);
-            let place =
-                expired.map_or(OrderPlace::default(), |it| place_at(ctx.setup.origin, it.stamp, &it.deps));
+            let place = if has_grace(entry) { place.lowest(&grace) } else { place };
             lowest = Some(lowest.map_or(place, |lowest| lowest.lowest(&place)));
             let shards = (0..entry.definition.shards.min(ctx.setup.layout.lanes.into()))
                 .map(|number| topic.shard(number));
@@ -122,8 +128,13 @@ pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
 }
 
 /// Stops counting the ages that no topic has any more.
-pub(super) fn drop_unused_ages(ctx: &NodeContext, builder: &mut RecordBuilder, used: &BTreeSet<Duration>) {
-    let is_age = |ms: &u64| *ms != SUSPENSION_AGE_MS;
+pub(super) fn drop_unused_ages(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    used: &BTreeSet<Duration>,
+    counts_grace: bool,
+) {
+    let is_age = |ms: &u64| *ms != SUSPENSION_AGE_MS && (*ms != GRACE_AGE_MS || !counts_grace);
     let counted = builder.state.retention.topic_ages.keys().copied().filter(is_age);
     for age_ms in counted.filter(|ms| !used.contains(&Duration::from_millis(*ms))).collect::<Vec<_>>() {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(age_ms, Ages::default()))));

@@ -9,9 +9,11 @@
 //! short of the horizon at the first record that some region may not have. See journal/70.
 //!
 //! Single shards, and topics with a retention of their own, are trimmed by [cutoffs]. [policy] says when any of it may be done.
+//! Consumer groups' logs have a [grace].
 
 mod cutoffs;
 mod deleted;
+mod grace;
 mod policy;
 mod service;
 mod size;
@@ -22,13 +24,14 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Epoch, EpochVector, Expired, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream,
-    StreamState, Time,
+    Epoch, EpochVector, Expired, Generation, Index, Lane, Origin, RegionSettings, Stamp, Stream, StreamState,
+    Time,
 };
 
 pub(crate) use self::cutoffs::{cutoffs_of, expired_of};
 use self::cutoffs::{drop_unused_ages, log_expired, raise_shards, topic_ages, trim_shards, within};
 use self::deleted::DeletedSweep;
+use self::grace::{GraceClock, has_grace};
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::service::Retention;
 use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
@@ -39,8 +42,12 @@ use crate::messages::{
     TrimScanRequest, Usage,
 };
 use crate::region::epoch::EpochAdvancer;
-use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms};
-use crate::timeouts::{MAX_AGE_INTERVAL, MAX_KEY_CLOCK_STEP, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
+use crate::state::{
+    AgeSample, Ages, Change, GRACE_AGE_MS, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms,
+};
+use crate::timeouts::{
+    GROUP_LOG_GRACE, MAX_AGE_INTERVAL, MAX_KEY_CLOCK_STEP, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL,
+};
 
 /// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
 const SAMPLES_PER_AGE: u32 = 16;
@@ -71,6 +78,7 @@ pub(crate) struct Trimmer {
     /// At the epoch lane: the revision of the region's settings that the size horizon follows from.
     revision: u64,
     is_trim_scan_due: bool,
+    takes_appends: bool,
     reported: Usage,
     /// At the epoch lane: what each lane last reported, and whether any of it is new.
     usages: BTreeMap<Lane, Usage>,
@@ -87,6 +95,9 @@ pub(crate) struct Trimmer {
     topic_ages: BTreeSet<Duration>,
     /// At the epoch lane: how much of `run_time` each of those has counted. None stands for `retain_age`.
     aged_at: BTreeMap<Option<Duration>, Duration>,
+    /// At the epoch lane: whether some group's log may expire.
+    counts_grace: bool,
+    grace_clock: GraceClock,
     /// For how long it has led a lane that serves. As for keys, a pause or a leap of the clock counts as one short step.
     run_time: Duration,
     ticked_at: Time,
@@ -109,9 +120,12 @@ impl Trimmer {
             sent: Default::default(),
             topic_ages: BTreeSet::new(),
             aged_at: [(None, Duration::ZERO)].into(),
+            counts_grace: false,
+            grace_clock: GraceClock::default(),
             run_time: Duration::ZERO,
             ticked_at: ctx.now,
             is_trim_scan_due: false,
+            takes_appends: false,
             reported: Usage::default(),
             usages: BTreeMap::new(),
             has_new_usage: false,
@@ -131,7 +145,8 @@ impl Trimmer {
         advancer: Option<&mut EpochAdvancer>,
         shipped: &EpochVector,
     ) {
-        self.run_time += (ctx.now - self.ticked_at).min(MAX_KEY_CLOCK_STEP);
+        let step = (ctx.now - self.ticked_at).min(MAX_KEY_CLOCK_STEP);
+        self.run_time += step;
         self.ticked_at = ctx.now;
         self.follow_settings(ctx);
         let (has_retention, retain_bytes) =
@@ -140,7 +155,9 @@ impl Trimmer {
         if is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
             self.topic_ages = topic_ages(&log.state);
             self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
-            drop_unused_ages(ctx, builder, &self.topic_ages);
+            self.counts_grace = (has_retention || !self.topic_ages.is_empty())
+                && log.state.catalogue.topics.values().any(has_grace);
+            drop_unused_ages(ctx, builder, &self.topic_ages, self.counts_grace);
         }
         if !is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
             self.deleted.take_turn(ctx, builder);
@@ -152,6 +169,7 @@ impl Trimmer {
             self.shipped = advancer.shipped_with_topics_known(ctx, log, builder);
             self.empty = advancer.empty_epochs();
             self.count_ages(ctx, builder);
+            self.count_grace(ctx, builder, step);
             self.send_horizons_if_due(ctx, log);
         }
         for origin in ctx.setup.cluster.origins() {
@@ -376,6 +394,18 @@ impl Trimmer {
         }
     }
 
+    fn count_grace(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, step: Duration) {
+        if !self.counts_grace {
+            return;
+        }
+        let Some(elapsed) = self.grace_clock.tick(ctx.now, ctx.setup.layout, step) else { return };
+        let before = builder.state.retention.topic_ages.get(&GRACE_AGE_MS).cloned().unwrap_or_default();
+        let ages = self.aged(ctx, before.clone(), GROUP_LOG_GRACE, elapsed);
+        if ages != before {
+            builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(GRACE_AGE_MS, ages))));
+        }
+    }
+
     /// Samples the order if it has new entries, and ages the samples. An idle region stops once all have expired.
     fn aged(&self, ctx: &NodeContext, mut ages: Ages, retain_age: Duration, elapsed: Duration) -> Ages {
         let spacing = retain_age / SAMPLES_PER_AGE;
@@ -406,7 +436,8 @@ impl Trimmer {
     fn send_usage(&mut self, ctx: &mut NodeContext, log: &Log, sizes: Sizes) {
         let StreamState { closed, newest_entry, deps, .. } = *ctx.tip(self.lane);
         let deps = log.state.admissions.deps_of(Epoch(closed.0 + 1), deps);
-        let usage = Usage { closed, deps, newest_entry, sizes, sent: HeadTime::default() };
+        let takes_appends = self.takes_appends;
+        let usage = Usage { closed, deps, newest_entry, sizes, takes_appends, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
             let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
             ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
@@ -414,8 +445,9 @@ impl Trimmer {
         }
     }
 
-    pub fn handle_usage(&mut self, layout: Layout, lane: Lane, mut usage: Usage) {
-        if self.lane == layout.epoch_lane() && lane <= self.lane {
+    pub fn handle_usage(&mut self, ctx: &NodeContext, lane: Lane, mut usage: Usage) {
+        if self.lane == ctx.setup.layout.epoch_lane() && lane <= self.lane {
+            self.grace_clock.handle_report(ctx.now, lane, usage.takes_appends);
             self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
             self.has_new_usage = true;
@@ -437,8 +469,7 @@ impl Trimmer {
             self.size_horizon.advance(ctx, bytes);
         }
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
-        let mut default = place_at(ctx.setup.origin, age.stamp, &age.deps);
-        default.merge(&size);
+        let default = region_horizon(ctx, &age, &size);
         let is_freed =
             |(origin, stamp): (Origin, Stamp)| self.sent_shipped[origin] < stamp.epoch().min(shipped[origin]);
         let is_due = match self.topic_ages.is_empty() && !default.iter().any(is_freed) {
@@ -471,7 +502,8 @@ impl Trimmer {
         };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
-        let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
+        let mut topics = TopicHorizons::for_each_lane(ctx, &log.state, &region_horizon(ctx, &age, &size))
+            .map(Vec::into_iter);
         for lane in (0..ctx.setup.layout.lanes).map(Lane) {
             let (asked, closed) = self.usages.get(&lane).map(|it| (it.sent, it.closed)).unwrap_or_default();
             let mut horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
@@ -508,6 +540,13 @@ impl Trimmer {
             }
         }
     }
+}
+
+/// The further of the horizons by age and by size.
+fn region_horizon(ctx: &NodeContext, age: &Horizon, size: &OrderPlace) -> OrderPlace {
+    let mut place = place_at(ctx.setup.origin, age.stamp, &age.deps);
+    place.merge(size);
+    place
 }
 
 /// Lost records cannot be scanned. But a trim says the same of a stream in any region, so another's will do once it is due here.

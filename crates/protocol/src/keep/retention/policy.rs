@@ -11,7 +11,7 @@
 
 use sennit_wire::{EpochVector, Generation, Time};
 
-use super::size::place_at;
+use super::region_horizon;
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::messages::{EmptyEpochs, Horizons, TopicHorizons};
@@ -85,8 +85,7 @@ impl Policy {
             && horizons.revision == ctx.store.settings().revision
             && horizons.as_of.generation >= epoch_lanes_generation(ctx);
         is_current.then(|| {
-            let mut default = place_at(ctx.setup.origin, horizons.age.stamp, &horizons.age.deps);
-            default.merge(&horizons.size);
+            let default = region_horizon(ctx, &horizons.age, &horizons.size);
             let shipped = horizons.shipped.lowest(shipped);
             Expired { default, topics: horizons.topics.as_ref(), shipped, empty: &horizons.empty }
         })

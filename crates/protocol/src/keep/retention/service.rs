@@ -3,6 +3,7 @@
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Lane, NodeId, Response, SharedCutoff, Stream};
 
+use super::grace::takes_appends;
 use super::{Trimmer, measure, trim_shards};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::head::Head;
@@ -49,6 +50,7 @@ impl Retention {
             if is_epoch_lane && !head.is_committing(ctx) {
                 continue;
             }
+            trimmer.takes_appends = takes_appends(ctx, head);
             let advancer = if is_epoch_lane { region.epoch_advancer(head) } else { None };
             let Some(builder) = head.builder_if_active(ctx) else { continue };
             if is_epoch_lane {
@@ -85,7 +87,7 @@ impl Retention {
 
     pub fn handle_usage(&mut self, ctx: &NodeContext, replica: &mut Replica, lane: Lane, usage: Usage) {
         if let Some((trimmer, ..)) = self.trimmer(ctx, replica) {
-            trimmer.handle_usage(ctx.setup.layout, lane, usage);
+            trimmer.handle_usage(ctx, lane, usage);
         }
     }
 

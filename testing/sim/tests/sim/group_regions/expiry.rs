@@ -1,6 +1,6 @@
 //! A group's places outlive its entries, and a record that has expired never counts as one that was never written.
 
-use sennit::Retain;
+use sennit::{ReadError, Retain};
 
 use super::*;
 
@@ -183,4 +183,83 @@ fn a_join_from_the_oldest_where_a_group_has_expired_moves_no_other_regions_place
         shop.wait(12);
         assert_eq!(shop.payers(), [[WEST]; 6]);
     }
+}
+
+/// A shop whose member in the east has paid for two orders, on disks of 8 MiB.
+fn open_with_a_member(retain_age: Option<Duration>, retain_bytes: Option<u64>) -> (Shop, Process) {
+    let mut shape = Shape::plain(2);
+    (shape.storage.max_bytes, shape.storage.reserve_bytes) = (Some(8 << 20), 256 << 10);
+    (shape.storage.retain_age, shape.storage.retain_bytes) = (retain_age, retain_bytes);
+    let mut shop = Shop::in_world(World::new(shape, 1));
+    let worker = shop.hire(EAST);
+    shop.trade(1);
+    shop.wait(20);
+    (shop, worker)
+}
+
+/// Appends to a shard that the group does not read. Returns whether all were taken.
+fn append_noise(shop: &mut Shop, region: Origin, count: usize, bytes: usize) -> bool {
+    let mut random = fastrand::Rng::with_seed(shop.world.now().0);
+    (0..count).all(|_| {
+        let data = Vec::from_iter(std::iter::repeat_with(|| random.u8(..)).take(bytes));
+        shop.run(region, async |client| client.session().append(0, data).await.is_ok())
+    })
+}
+
+/// The member has been killed before it could store its places again. All else must expire meanwhile.
+fn assert_a_restart_finds_the_places(mut shop: Shop) {
+    shop.wait(4);
+    shop.run(EAST, async |client| {
+        let mut reader = client.session().read([0], Start::Beginning, Until::End).await.unwrap();
+        assert!(matches!(reader.next().await, Some(Err(ReadError::Trimmed { .. }))));
+    });
+    assert_eq!(shop.describe(EAST).lag_entries, 0);
+    shop.hire(EAST);
+    shop.trade(1);
+    shop.wait(4);
+    assert_eq!(shop.describe(EAST).lag_entries, 0);
+}
+
+/// BUG-3743.
+#[test]
+fn a_backlog_beyond_retain_bytes_does_not_take_a_live_groups_places() {
+    let (mut shop, worker) = open_with_a_member(None, Some(512 << 10));
+    shop.world.isolate(EAST);
+    assert!(append_noise(&mut shop, WEST, 30, 50_000));
+    shop.wait(8);
+    shop.world.kill_client(worker.id);
+    shop.world.mend_all();
+    assert_a_restart_finds_the_places(shop);
+}
+
+/// BUG-3743.
+#[test]
+fn a_live_groups_places_do_not_age_while_a_split_has_used_up_the_regions_share() {
+    let (mut shop, worker) = open_with_a_member(Some(Duration::from_secs(12)), None);
+    shop.world.isolate(EAST);
+    assert!(!append_noise(&mut shop, EAST, 1000, 50_000));
+    // Compaction frees a little now and then, which the member might be lucky enough to get.
+    shop.world.kill_client(worker.id);
+    for _ in 0..LONGER_THAN_RETENTION {
+        assert!(!append_noise(&mut shop, EAST, 1000, 20_000));
+        shop.wait(1);
+    }
+    shop.world.mend_all();
+    assert_a_restart_finds_the_places(shop);
+}
+
+/// BUG-3743.
+#[test]
+fn nor_do_they_while_its_disks_are_full() {
+    let (mut shop, worker) = open_with_a_member(Some(Duration::from_secs(12)), None);
+    let nodes = shop.world.nodes_of(EAST);
+    assert!(append_noise(&mut shop, EAST, 1, 1));
+    shop.world.kill_client(worker.id);
+    for _ in 0..10 * LONGER_THAN_RETENTION {
+        nodes.iter().for_each(|node| shop.world.fill_disk(*node, Some(170 << 10)));
+        shop.world.run_for(Duration::from_millis(100));
+    }
+    assert!(!append_noise(&mut shop, EAST, 1, 1));
+    nodes.iter().for_each(|node| shop.world.fill_disk(*node, None));
+    assert_a_restart_finds_the_places(shop);
 }
