@@ -58,7 +58,7 @@ impl Task {
         let (found, model) = (topic.as_ref().map(Definition::of), self.model.borrow());
         let allowed = Vec::from_iter(model.names[name].versions.all().skip(known));
         assert!(
-            allowed.iter().any(|it| Definition::matches(it, &found)),
+            Definition::is_among(&found, &allowed),
             "K5: region {} gave a stale answer for {name}: {found:?}, and none of {allowed:?}",
             self.region()
         );
