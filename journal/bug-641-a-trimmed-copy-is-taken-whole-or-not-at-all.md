@@ -13,6 +13,7 @@
 it reads its own region's next records, and mends with those. So no bundle is cut, and each keeps a true header.
 
 **The tests.** `a_repair_joins_two_regions_copies_that_lack_different_shards`, `a_repair_takes_a_part_of_a_trimmed_bundle` and `a_mended_bundle_keeps_every_entry_on_either_side_of_the_loss`, with mutants 841 and 1254.
+Once partial copies served its read, the second passed with mutant 1254. It now also checks that no accepted loss is left.
 
 Seed 71002763 then showed that those records came from another node one at a time, and the search ended first. They now come together. Seed 779 had three losses in one bundle, and the last is now repaired first. Only those seeds test this.
 

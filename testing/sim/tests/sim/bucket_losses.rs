@@ -864,6 +864,8 @@ fn a_repair_takes_a_part_of_a_trimmed_bundle() {
     let (mut world, appends) = world_with_trims_elsewhere(&[&[1]]);
     lose_one_object_and_accept(&mut world);
     assert_eq!(read(&mut world, 0, Start::Beginning), (appends[0].clone(), Ok(())), "central has them all");
+    // A partial copy serves that read even if the repair was refused.
+    assert!(!world.status().to_string().contains("accept"), "{}", world.status());
 }
 
 /// BUG-641.
