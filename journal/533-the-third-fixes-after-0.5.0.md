@@ -55,8 +55,8 @@ The causes are from traces and reading. No remedy has been tried.
 | `readers` 96000070 | BUG-3861 |
 | `lifetimes` 96000058 | The test's. After a restore, its own probe made another region the owner of a writer's name. |
 | `lifetimes` 96000091 | The test's. A retention travels ahead of the log, so it must be matched apart from a topic's other fields. |
-| 96000026 | Nothing is lost. `reshapes.rs` waits a fixed 2 s, and a heal took longer: after two leaps of a clock, the pacer saw a queue of 2.9 s that was not there. |
-| 96000450 | Admissions waited 3 s for room, with a failing bucket and full disks. BUG-2321's fix does that, and the checker does not excuse it. |
+| 96000026 | Nothing is lost. `reshapes.rs` waits a fixed 2 s, and a heal took longer: after two leaps of a clock, the pacer saw a queue of 2.9 s that was not there (BUG-3971). |
+| 96000450 | Admissions waited 3 s for room, with a failing bucket and full disks. BUG-2321's fix does that, and the checker does not excuse it (BUG-3972). |
 | 96001339 | A region kept getting records whose loss it had accepted, and did not mend them in 17 s. That is BUG-3930. |
 
 ## What the fixes cost

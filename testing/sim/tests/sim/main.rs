@@ -3,6 +3,7 @@
 mod addresses;
 mod backlogs;
 mod balance;
+mod brakes;
 mod bucket_cost;
 mod bucket_losses;
 mod bucket_standing;
