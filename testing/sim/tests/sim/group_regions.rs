@@ -35,6 +35,15 @@ async fn join_from(client: &Client, start: Start) -> Member {
     client.session().join_group("pay", &client.topic("orders").await.unwrap(), options).await.unwrap()
 }
 
+/// Whether the group says that it may have done this order twice.
+fn is_named(status: &GroupStatus, order: Stamp) -> bool {
+    status.repeated.iter().flat_map(|it| &it.entries).any(|range| {
+        let through: Stamp = range.through.parse().unwrap();
+        let after = range.after.as_ref().map_or(Stamp::ZERO, |it| it.parse().unwrap());
+        through.origin() == order.origin() && after < order && order <= through
+    })
+}
+
 impl Shop {
     fn open(regions: u8, seed: u64) -> Self {
         Self::in_world(World::new(Shape::plain(regions as _), seed))
@@ -165,17 +174,12 @@ impl Shop {
             Vec::from_iter(self.orders.iter().zip(payers).filter(|it| it.1.len() > 1).map(|it| *it.0));
         assert!(!twice.is_empty());
         for region in [EAST, WEST] {
-            let ranges = Vec::from_iter(self.describe(region).repeated.into_iter().flat_map(|it| it.entries));
-            let is_named = |order: &Stamp| {
-                ranges.iter().any(|range| {
-                    let through: Stamp = range.through.parse().unwrap();
-                    let after = range.after.as_ref().map_or(Stamp::ZERO, |it| it.parse().unwrap());
-                    through.origin() == order.origin() && after < *order && *order <= through
-                })
-            };
+            let status = self.describe(region);
+            let is_named = |order: &Stamp| is_named(&status, *order);
             assert!(
                 twice.iter().all(is_named) && !self.orders[healed..].iter().any(is_named),
-                "the wrong orders are named: {ranges:?}"
+                "the wrong orders are named: {:?}",
+                status.repeated
             );
         }
     }

@@ -61,10 +61,3 @@ fn one_seed_gives_one_output() {
         assert_eq!(run_seed(Family::Faults, seed, false).tally, here.tally, "tracing changed seed {seed}");
     }
 }
-
-#[test]
-#[ignore = "open bug: BUG-3861"]
-#[should_panic(expected = "group-3 skipped")]
-fn open_bug_the_start_of_a_join_that_succeeded_counts() {
-    expect_clean(Family::Readers, [96_000_070].into_iter());
-}

@@ -13,6 +13,7 @@
 //!
 //! A new group begins with a [proposal](Claim::proposed), which is settled after one round trip with every region in
 //! reach. Of two regions that propose, at least one so hears of the other. It loses, or its proposal becomes a request.
+//! The winner drops the other starts as it settles, so no join returns while the group [is being created](Claim::is_creating).
 //!
 //! Two regions work at once only after a [forced](Claim::forced) claim, or proposals on both sides of a split.
 

@@ -50,6 +50,9 @@ pub(super) enum RoundTrip {
         is_sent: bool,
     },
     Done,
+    /// A region is out of reach, so the group's creation cannot be settled. The member asks for the group instead, which ends
+    /// the race with every start kept, so that its join can return.
+    Abandoned,
 }
 
 impl RoundTrip {
@@ -144,6 +147,7 @@ impl MemberCore {
             Some(Err(region)) if self.options.until == Until::End => {
                 return Err(GroupError::Elsewhere { region });
             }
+            Some(Err(_)) if claim.is_creating() => (*trip, self.needs_review) = (RoundTrip::Abandoned, true),
             Some(Err(_)) => *trip = RoundTrip::Paused(*since, now + SESSION_TIMEOUT / 3),
         }
         Ok(())
@@ -153,6 +157,9 @@ impl MemberCore {
     pub(super) fn next_claim(&self, claim: Claim, is_leaving: bool) -> Option<Claim> {
         let is_heard = matches!(self.round_trip, Some(RoundTrip::Done)) && !is_leaving;
         match claim.other_home(self.here) {
+            _ if matches!(self.round_trip, Some(RoundTrip::Abandoned)) => {
+                (!is_leaving).then(|| claim.request(self.here))
+            }
             Some(_) => is_heard.then(|| claim.request(self.here)),
             None if self.log.state.is_none() => Some(claim),
             None => (is_heard || !claim.is_requested()).then(|| claim.settled()),

@@ -43,10 +43,9 @@ impl MemberCore {
             AppendState::Behind(stamp) if !write.is_plan => {
                 self.unheard_since = None;
                 self.round_trip.iter_mut().for_each(|trip| trip.handle_echo(stamp));
-                // A proposal is settled soon, even in a split, so joining waits for that.
-                self.has_joined |= self
-                    .claim()
-                    .is_some_and(|it| !it.lets_work(self.here) && it != Claim::proposed(self.here));
+                // While the group is being created, a rival with a later start may still win.
+                self.has_joined |=
+                    self.claim().is_some_and(|it| !it.lets_work(self.here) && !it.is_creating());
                 (self.echoed_at, self.needs_review) = (self.heartbeat_at, true)
             }
             AppendState::Behind(_) => {
@@ -134,7 +133,7 @@ impl MemberCore {
             self.heartbeat_at = now;
         }
         client.ctx(self.mailbox, now).has_come(self.heartbeat_at + HEARTBEAT_INTERVAL)
-            || is_elsewhere && !self.has_joined
+            || is_elsewhere && !self.has_joined && !self.claim().is_some_and(Claim::is_creating)
             || self.round_trip.as_ref().is_some_and(RoundTrip::wants_heartbeat)
     }
 

@@ -10,24 +10,52 @@ impl Shop {
     }
 }
 
-/// BUG-3021. Either side may be the one that keeps the group.
+/// Both sides of a split create the group from the end, and the first one's member dies. Returns the second's.
+fn create_from_the_end_in_a_split(shop: &mut Shop, first: Origin, second: Origin) -> Process {
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    let early = shop.hire_from(first, Start::End);
+    shop.wait(4);
+    shop.trade(2);
+    shop.world.kill_client(early.id);
+    let late = shop.hire_from(second, Start::End);
+    shop.wait(4);
+    shop.trade(2);
+    late
+}
+
+/// BUG-3021. Either side may be the one that keeps the group. The pause outlasts the member's lease, so it reads the
+/// rival's plan before it commits again.
 #[test]
 fn a_group_that_two_regions_create_from_the_end_skips_and_repeats_nothing_since_the_earlier_start() {
     for (first, second) in [(EAST, WEST), (WEST, EAST)] {
         let mut shop = Shop::open(2, 1);
-        shop.trade(1);
-        shop.world.isolate(EAST);
-        let early = shop.hire_from(first, Start::End);
-        shop.wait(4);
-        shop.trade(2);
-        shop.world.kill_client(early.id);
-        shop.hire_from(second, Start::End);
-        shop.wait(4);
-        shop.trade(2);
+        let late = create_from_the_end_in_a_split(&mut shop, first, second);
+        shop.world.pause_client(late.id);
         shop.world.mend_all();
+        shop.wait(5);
+        shop.world.resume_client(late.id);
         shop.trade(12);
         let counts = shop.counts_of_payments();
         assert!(counts[..2] == [0, 0] && counts[2..].iter().all(|it| *it == 1), "payments: {counts:?}");
+    }
+}
+
+/// BUG-3920. The member reads the orders and the group's log apart, so at the heal it can get an order before the rival's plan.
+#[test]
+fn a_member_that_works_through_that_heal_skips_nothing_and_its_repeats_are_named() {
+    for (first, second) in [(EAST, WEST), (WEST, EAST)] {
+        let mut shop = Shop::open(2, 1);
+        let _late = create_from_the_end_in_a_split(&mut shop, first, second);
+        shop.world.mend_all();
+        shop.trade(12);
+        let counts = shop.counts_of_payments();
+        assert!(counts[..2] == [0, 0] && !counts[2..6].contains(&0), "payments: {counts:?}");
+        assert!(counts[6..].iter().all(|it| *it == 1), "payments: {counts:?}");
+        let twice = shop.orders.iter().zip(counts).filter(|(_, count)| *count > 1).map(|(order, _)| *order);
+        for (order, region) in Vec::from_iter(twice).into_iter().flat_map(|it| [(it, EAST), (it, WEST)]) {
+            assert!(is_named(&shop.describe(region), order), "{order} is not named");
+        }
     }
 }
 
@@ -310,8 +338,10 @@ fn the_start_of_a_proposal_that_was_never_settled_counts() {
     let mut shop = Shop::open(2, 1);
     shop.world.change_settings(WEST, false, |it| it.set_retain_age(Some(Duration::from_secs(12)))).unwrap();
     let rival = shop.hire_from(WEST, Start::End);
-    shop.run(EAST, async |client| drop(join_from(&client, Start::End).await));
-    shop.world.kill_client(rival.id);
+    let winner = shop.hire_from(EAST, Start::End);
+    shop.wait(1);
+    assert!(shop.describe(EAST).is_moving, "the creation was settled");
+    [winner, rival].iter().for_each(|worker| shop.world.kill_client(worker.id));
     shop.order(WEST);
     shop.wait(25);
     shop.run(WEST, async |client| join_from(&client, Start::Oldest).await.leave().await);
@@ -331,4 +361,83 @@ fn a_rivals_earlier_start_counts_in_every_region_that_the_group_has_come_to_run_
     shop.world.mend_all();
     shop.wait(3);
     assert_eq!([EAST, WEST].map(|region| shop.describe(region).lag_entries), [2, 2]);
+}
+
+/// BUG-3861. The west beats a rival, and is cut off from it. The east then proposes a later start, just as its own split heals.
+#[test]
+fn a_group_begins_no_later_than_a_join_that_has_returned() {
+    let mut shop = Shop::open(3, 1);
+    shop.world.isolate(EAST);
+    shop.wait(3);
+    let (rival, worker) = (shop.hire_from(FAR, Start::End), shop.world.new_process(WEST));
+    let client = worker.client();
+    let member = shop.world.spawn(&worker, async move {
+        let options = GroupOptions { start: Start::End, requires_start: true, ..Default::default() };
+        client.session().join_group("pay", &client.topic("orders").await.unwrap(), options).await.unwrap()
+    });
+    shop.world.run_for(Duration::from_millis(700));
+    shop.world.isolate(FAR);
+    shop.world.kill_client(rival.id);
+    shop.world.run_until("the join to return", |_| member.is_ready());
+    shop.world.kill_client(worker.id);
+    assert!(shop.describe(WEST).is_moving, "the creation was settled");
+
+    shop.order(EAST);
+    shop.hire_from(EAST, Start::End);
+    shop.world.run_for(Duration::from_millis(100));
+    shop.world.mend_all();
+    shop.wait(15);
+    assert_eq!(shop.counts_of_payments(), [1]);
+}
+
+/// BUG-3861. With no split, a join waits for the race to end, so it cannot succeed with a start that is then dropped.
+#[test]
+fn of_three_regions_that_race_to_create_a_group_only_one_is_told_that_its_start_counts() {
+    let mut shop = Shop::open(3, 1);
+    shop.trade(1);
+    let easts = shop.world.nodes_of(EAST);
+    shop.world.delay_messages(Duration::from_millis(700), move |it| {
+        it.shipment().is_some() && easts.iter().any(|node| it.from == Party::Node(*node))
+    });
+    let joins =
+        [(EAST, Start::End), (WEST, Start::Beginning), (FAR, Start::Beginning)].map(|(region, start)| {
+            let worker = shop.world.new_process(region);
+            let (client, options) =
+                (worker.client(), GroupOptions { start, requires_start: true, ..Default::default() });
+            let join = shop.world.spawn(&worker, async move {
+                client
+                    .session()
+                    .join_group("pay", &client.topic("orders").await.unwrap(), options)
+                    .await
+                    .map(drop)
+            });
+            (worker, join)
+        });
+    shop.wait(12);
+    let outcomes = joins.map(|(_, join)| join.take().expect("it has returned"));
+    assert_eq!(outcomes, [Ok(()), Err(GroupError::Exists), Err(GroupError::Exists)]);
+    assert_eq!(shop.describe(EAST).lag_entries, 0);
+}
+
+/// BUG-3861.
+#[test]
+fn a_split_in_the_midst_of_that_race_holds_up_no_join_for_long_and_repeats_nothing() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(1);
+    let joins = [EAST, WEST].map(|region| {
+        let worker = shop.world.new_process(region);
+        let client = worker.client();
+        (shop.world.spawn(&worker, async move { join(&client).await }), worker)
+    });
+    shop.world.run_for(Duration::from_millis(700));
+    shop.world.isolate(EAST);
+    assert!(joins.iter().all(|(member, _)| !member.is_ready()), "the race was over");
+    shop.wait(6);
+    assert!(joins.iter().all(|(member, _)| member.is_ready()));
+    joins.iter().for_each(|(_, worker)| shop.world.kill_client(worker.id));
+    let _workers = [EAST, WEST].map(|region| shop.hire(region));
+    shop.trade(2);
+    shop.world.mend_all();
+    shop.trade(8);
+    shop.assert_paid_once();
 }
