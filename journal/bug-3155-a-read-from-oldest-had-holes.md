@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That can be so while a split keeps older entries for another region, in a region that was just restored or added, or between two topics.
+**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That can be so while another region is in reach but lacks entries that have expired here, as with a full disk or in a long catch-up. It can also be so in a region that was just restored or added, or between two topics.
 
 **How to avoid it.** Read from a time that is within the retention. That fails if any entry is missing.
 
@@ -28,10 +28,15 @@ A reader that has passed no remote entry and met no cutoff no longer skips to th
 
 Two simpler ways would have hidden entries that must be kept. A copy's first record may show another region's trim, and not this one's. And a lane without shards of a topic takes that topic's cutoff to be the region's.
 
-**What is left.** A region keeps what another has yet to admit, and recovery reads that from `oldest`, so a reader may not pass it. To leave no hole then, retention would have to stop for every origin. Topics with different retentions have no common horizon.
-`open_bug_nor_has_it_any_in_a_split` shows the first. That remedy has not been tried.
+**In a split.** A region keeps what another has yet to admit, and recovery reads that from `oldest`, so a reader may not pass it. But retention dropped the remote entries among those, which had arrived in the last round trip.
+It now takes a prefix of the region's order: see [`prefix.rs`](../crates/protocol/src/region/epoch/prefix.rs). The limit is the one that T9's checks already commit, so it needs no new state, and a new head has it.
+
+**What is left.** The prefix is given up after five checks in a row that free nothing, and for a backlog of over 64 admissions. Otherwise a region could fill up with entries that it keeps behind its own, while the region that lacks those waits for room.
+That deadlock is from reading, and was not staged. `open_bug_nor_has_it_any_while_a_region_answers_but_admits_nothing` shows the holes. Giving up only when disks are short would narrow them, but the epoch lane does not know that of every node.
+Topics with different retentions have no common horizon, and a region that was restored or added has another region's trims.
 
 **Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
+A split keeps a round trip's worth of remote entries more. If a region stops admitting, its entries expire elsewhere up to five round trips later.
 
-**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and the three `nor_has_it_any_…` after it. Mutant 3155. The horizon by size has no such test. The audit's `expiries.py` now allows no hole after a reader's first entry, so it can fail by what is left.
-In its one run since the nodes' last fix, with the SDK from before it, 1 of 53 readers lacked 17 entries, the first of them remote. That reader began 8 s into a split, which fits what is left.
+**Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and the `nor_has_it_any_…` after it. Two mutants. Without the prefix, the scripts of a split failed under all five schedules that were tried, and that of a dying head under three.
+The case by size was never seen to fail. The audit's `expiries.py` allows no hole after a reader's first entry, so it can fail by what is left.

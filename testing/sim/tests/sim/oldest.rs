@@ -144,29 +144,107 @@ fn nor_has_it_any_while_a_replica_lags() {
     }
 }
 
-/// The region keeps its own last entries for the other, and drops the remote ones among them.
+/// BUG-3155. The region keeps its own last entries for the other, and so must keep the remote ones among them.
+#[test]
+fn nor_has_it_any_in_a_split() {
+    assert_no_holes(&[0], split);
+}
+
+/// BUG-3155. What is kept may be a third region's, and a topic that is kept for ever has the rest expire by cutoffs.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn nor_has_it_any_in_a_split_of_three_regions_by_age_or_by_size() {
+    for (writers, is_by_size) in [(&[0, 1, 2][..], false), (&[0, 1, 2], true), (&[1, 2], false)] {
+        let mut shape = Shape::plain(3);
+        match is_by_size {
+            true => shape.storage.retain_bytes = Some(512 << 10),
+            false => shape.storage.retain_age = Some(Duration::from_secs(2)),
+        }
+        let mut world = World::healthy(shape);
+        let process = world.new_process(Origin(0));
+        let client = process.client();
+        world.block_on(&process, async move {
+            client.create_topic_with("kept", 1, Retain::Forever).await.unwrap()
+        });
+        let session = world.new_session(Origin(0));
+        world.append_in_turn(session, 0, 1);
+        assert_no_holes_in(world, writers, &[0], split);
+    }
+}
+
+/// BUG-3155.
+#[test]
+fn nor_has_it_any_if_the_epoch_lanes_head_dies_in_the_split() {
+    assert_no_holes(&[0], |world, round, reading| {
+        split(world, round, reading);
+        if round == 250 {
+            world.crash(world.replicas(Origin(0), world.shape().cluster.layout().epoch_lane())[0]);
+        }
+    });
+}
+
+/// A full region may get room only once this one has dropped its entries, and copied more.
+#[test]
+fn a_region_that_answers_but_admits_nothing_does_not_stop_its_own_entries_expiring_elsewhere() {
+    let mut shape = Shape::plain(2);
+    shape.storage.retain_age = Some(Duration::from_secs(1));
+    let mut world = World::healthy(shape);
+    let sessions = [Origin(0), Origin(1)].map(|region| world.new_session(region));
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.origin == Origin(0)));
+    let kept = world.append_in_turn(sessions[0], 0, 1);
+    world.run_for(Duration::from_millis(100));
+    world.append_in_turn(sessions[1], 0, 3);
+    world.run_for(Duration::from_secs(4));
+    let reader = world.read(sessions[0], &[0], Start::Oldest, Until::End);
+    world.run_until("the read to end", |it| it.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, kept);
+    world.clear_filter();
+    world.finish();
+}
+
+/// BUG-3155. Such a region's entries then expire from among those that are kept for it.
 #[test]
 #[ignore = "open bug: BUG-3155"]
 #[should_panic(expected = "a read has a hole")]
-fn open_bug_nor_has_it_any_in_a_split() {
+fn open_bug_nor_has_it_any_while_a_region_answers_but_admits_nothing() {
     assert_no_holes(&[0], |world, round, _| {
         if round == 200 {
-            world.isolate(Origin(1));
+            world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.origin == Origin(0)));
         }
     });
+}
+
+fn split(world: &mut World, round: u32, _: SessionId) {
+    if round == 200 {
+        world.isolate(Origin(1));
+    }
 }
 
 /// Reads these shards again and again, while two regions write the first and its entries expire.
 fn assert_no_holes(shards: &[u32], before_round: impl Fn(&mut World, u32, SessionId)) {
     let mut shape = Shape::plain(2);
     shape.storage.retain_age = Some(Duration::from_secs(2));
-    let mut world = World::healthy(shape);
-    let sessions = [Origin(0), Origin(1)].map(|region| world.new_session(region));
-    let follower = world.read(sessions[0], &shards[..1], Start::Beginning, Until::Forever);
-    let (reading, mut reads) = (world.new_session(Origin(0)), Vec::new());
+    assert_no_holes_in(World::healthy(shape), &[0, 1], shards, before_round);
+}
+
+fn assert_no_holes_in(
+    mut world: World,
+    writers: &[u8],
+    shards: &[u32],
+    before_round: impl Fn(&mut World, u32, SessionId),
+) {
+    let sessions = Vec::from_iter(writers.iter().map(|region| world.new_session(Origin(*region))));
+    let [following, reading] = [Origin(0); 2].map(|region| world.new_session(region));
+    let follower = world.read(following, &shards[..1], Start::Beginning, Until::Forever);
+    let mut reads = Vec::new();
     for round in 0..600 {
         before_round(&mut world, round, reading);
-        sessions.into_iter().for_each(|session| _ = world.append(session, &shards[..1]));
+        for session in &sessions {
+            match world.shape().storage.retain_bytes {
+                Some(_) => world.append_sized(*session, &shards[..1], 2000),
+                None => world.append(*session, &shards[..1]),
+            };
+        }
         world.run_for(Duration::from_millis(10));
         if round % 20 == 19 {
             reads.push(world.read(reading, shards, Start::Oldest, Until::End));
@@ -179,7 +257,8 @@ fn assert_no_holes(shards: &[u32], before_round: impl Fn(&mut World, u32, Sessio
         let got = &world.reading(read).delivered;
         all.windows(got.len()).position(|it| it == got).expect("a read has a hole")
     }));
-    assert!(starts.last() > Some(&100), "nothing expired");
+    // A reader that takes its admissions from a lane which is late to expire begins earlier.
+    assert!(starts.iter().max() > Some(&100), "nothing expired");
     world.finish();
 }
 

@@ -103,7 +103,10 @@ impl EpochAdvancer {
         log: &Log,
         builder: &mut RecordBuilder,
     ) -> Option<EpochVector> {
-        self.remote_topics.shipped(ctx, log, builder, &self.remotes)
+        let mut empty = self.empty_epochs();
+        let entered = self.lanes.iter().map(|it| it.epoch).min().unwrap_or_default();
+        empty.copied[ctx.setup.origin] = Epoch(entered.0.saturating_sub(1));
+        self.remote_topics.shipped(ctx, log, builder, &self.remotes, &empty)
     }
 
     pub fn empty_epochs(&self) -> EmptyEpochs {

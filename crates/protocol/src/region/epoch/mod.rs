@@ -20,6 +20,7 @@ mod lost_topics;
 mod names;
 mod old_leases;
 mod order_marks;
+mod prefix;
 mod provenance;
 mod raises;
 mod remote_topics;

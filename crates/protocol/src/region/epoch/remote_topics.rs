@@ -7,6 +7,8 @@
 //! note how much is shipped ──▶ read each other region's topics, as of some later moment ──▶ commit what was noted
 //! ```
 //!
+//! Of that, it commits [a prefix of the region's order](super::prefix).
+//!
 //! A region's log shows such a moment where it admits the epoch in which the check began. That needs no direct link. An
 //! idle region admits nothing, and a full disk copies nothing, so each is also asked how far its log must be read.
 //! If that is too far, it is asked for its topics' retentions, which are then merged ahead of its log.
@@ -21,9 +23,10 @@ use sennit_wire::{Epoch, EpochVector, Origin, TopicId, TopicRetention};
 
 use super::catalogue::merge_retention;
 use super::cut::RemoteAdmissions;
+use super::prefix::{PrefixRule, Shipped};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder};
-use crate::messages::{HeadMessage, HeadTime};
+use crate::messages::{EmptyEpochs, HeadMessage, HeadTime};
 use crate::state::{Change, LoggedAt, RetentionChange};
 use crate::timeouts::{RETENTION_RESEND_INTERVAL, RETENTIONS_QUERY_INTERVAL, TRIM_INTERVAL};
 
@@ -34,11 +37,12 @@ pub(super) struct RemoteTopics {
     /// Once this head has every topic that was defined before the region joined, it always has.
     has_old_topics: bool,
     check: Option<Check>,
+    prefix_rule: PrefixRule,
 }
 
 #[derive(Debug)]
 struct Check {
-    shipped: EpochVector,
+    shipped: Shipped,
     began: HeadTime,
     /// This region's, which was still open.
     epoch: Epoch,
@@ -47,7 +51,7 @@ struct Check {
 }
 
 impl Check {
-    fn begin(ctx: &NodeContext, builder: &RecordBuilder, shipped: EpochVector) -> Self {
+    fn begin(ctx: &NodeContext, builder: &RecordBuilder, shipped: Shipped) -> Self {
         let (began, epoch) = (ctx.head_time(builder.generation), builder.clock.epoch());
         Self { shipped, began, epoch, answers: BTreeMap::new() }
     }
@@ -61,6 +65,7 @@ impl RemoteTopics {
         log: &Log,
         builder: &mut RecordBuilder,
         remotes: &[RemoteAdmissions],
+        empty: &EmptyEpochs,
     ) -> Option<EpochVector> {
         let living: Vec<_> = remotes.iter().filter(|it| !ctx.map.retired.contains(&it.origin())).collect();
         let is_merged = remotes.iter().all(|it| it.definitions.is_empty());
@@ -98,6 +103,7 @@ impl RemoteTopics {
             return Some(shipped);
         }
         if is_merged {
+            let shipped = Shipped::new(ctx.setup.origin, shipped, &log.state.admissions, empty);
             self.advance_check(ctx, builder, &living, shipped);
         }
         Some(shipped.lowest(&log.state.retention.checked))
@@ -108,10 +114,11 @@ impl RemoteTopics {
         ctx: &mut NodeContext,
         builder: &mut RecordBuilder,
         living: &[&RemoteAdmissions],
-        shipped: EpochVector,
+        shipped: Shipped,
     ) {
         let is_new = self.check.is_none();
-        if is_new && (builder.state.retention.checked.covers(&shipped) || !ctx.is_period_start(TRIM_INTERVAL))
+        if is_new
+            && (builder.state.retention.checked.covers(&shipped.all) || !ctx.is_period_start(TRIM_INTERVAL))
         {
             return;
         }
@@ -137,7 +144,11 @@ impl RemoteTopics {
         }
         // It follows the topics in the log, so whoever has it has them.
         if let Some(check) = self.check.take_if(|_| is_done) {
-            builder.change(ctx, Change::Retention(Box::new(RetentionChange::Checked(check.shipped))));
+            let checked = builder.state.retention.checked;
+            let limit = self.prefix_rule.handle_check(ctx.setup.origin, &check.shipped, &checked);
+            if !checked.covers(&limit) {
+                builder.change(ctx, Change::Retention(Box::new(RetentionChange::Checked(limit))));
+            }
         }
     }
 
