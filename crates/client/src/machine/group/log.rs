@@ -29,7 +29,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::task::{Poll, Waker, ready};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 pub use sennit_wire::COMMIT_HEADER;
@@ -474,6 +474,9 @@ pub struct GroupLog {
     pub can_fill_gap: bool,
     /// How many regions there were when it last read.
     regions: u8,
+    /// The latest times of any region's plan, and of any record of this region's.
+    planned_ms: u64,
+    local_ms: u64,
     session: SessionState,
     shard: Shard,
     feed: LazyReader,
@@ -543,6 +546,8 @@ impl GroupLog {
             gap: Gap::default(),
             can_fill_gap: false,
             regions: 0,
+            planned_ms: 0,
+            local_ms: 0,
             session: session.clone(),
             shard,
             feed,
@@ -736,6 +741,11 @@ impl GroupLog {
         (life.generation > 0 && life > self.life && !self.has_expired).then_some(life)
     }
 
+    /// How old the last plan was at this region's last record, by the heads' clocks.
+    pub fn plan_age(&self) -> Duration {
+        Duration::from_millis(self.local_ms.saturating_sub(self.planned_ms))
+    }
+
     pub fn is_loaded(&self) -> bool {
         matches!(self.stage, LoadStage::Following)
     }
@@ -915,6 +925,12 @@ impl GroupLog {
             }
             _ => GroupEvent::Other,
         };
+        if matches!(event, GroupEvent::Planned(_)) {
+            self.planned_ms = self.planned_ms.max(time_ms(entry));
+        }
+        if is_local {
+            self.local_ms = time_ms(entry);
+        }
         if let Some(state) = &mut self.state {
             state.last_active = Some((entry.origin(), entry.time()));
         }

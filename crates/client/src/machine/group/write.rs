@@ -120,7 +120,17 @@ impl MemberCore {
     /// places that only this region still has.
     fn must_keep_places(&self, now: Time) -> bool {
         self.claim().is_some_and(|claim| !claim.lets_work(self.here))
-            && (now - self.planned_at >= STANDBY_PLAN_INTERVAL || self.log.can_fill_gap)
+            && (now - self.planned_at >= STANDBY_PLAN_INTERVAL
+                || self.log.can_fill_gap
+                || self.has_found_old_plan(now))
+    }
+
+    /// Every member may leave before its own wait is over. But a repeated plan would put off the takeover of a group
+    /// with no members, so that is tried first.
+    fn has_found_old_plan(&self, now: Time) -> bool {
+        let is_home_away = matches!(self.round_trip, Some(RoundTrip::Paused(_, until)) if now < until);
+        self.log.plan_age() >= STANDBY_PLAN_INTERVAL
+            && (is_home_away || self.log.state.as_ref().is_some_and(|state| state.is_attended))
     }
 
     /// A member that stands by for another region is in no plan, so it sends only those that it needs to read back.

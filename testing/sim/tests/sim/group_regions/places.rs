@@ -441,3 +441,26 @@ fn a_split_in_the_midst_of_that_race_holds_up_no_join_for_long_and_repeats_nothi
     shop.trade(8);
     shop.assert_paid_once();
 }
+
+/// BUG-3922. The home's member may be at work, or may have left.
+#[test]
+fn standbys_that_each_live_for_four_seconds_keep_the_places_through_a_long_split() {
+    for has_left in [false, true] {
+        let mut shop = Shop::open(2, 1);
+        shop.world
+            .change_settings(WEST, false, |it| it.set_retain_age(Some(Duration::from_secs(12))))
+            .unwrap();
+        match has_left {
+            true => shop.run(EAST, async |client| join(&client).await.leave().await),
+            false => drop(shop.hire(EAST)),
+        }
+        shop.wait(3);
+        shop.world.isolate(EAST);
+        for _ in 0..6 {
+            let standby = shop.hire(WEST);
+            shop.wait(4);
+            shop.world.kill_client(standby.id);
+        }
+        assert_eq!(shop.move_to(WEST, GroupMove::HereByForce), Ok(()));
+    }
+}
