@@ -1,0 +1,1 @@
+../runbooks/rig.py
