@@ -476,7 +476,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3740](bug-3740-retention-passed-an-open-slot.md) | critical | fixed | `retain_bytes` passed an atomic entry that had yet to be stored |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | **open** | Older entries left no room for a heal |
 | [3742](bug-3742-repaired-history-counted-as-backlog.md) | high | fixed | In a split, repaired history counted as backlog |
-| [3743](bug-3743-a-live-group-expires-at-a-heal.md) | high | **open** | A group with a live member loses its places at a heal |
+| [3743](bug-3743-a-live-group-expires-at-a-heal.md) | high | fixed | A group with a live member lost its places at a heal |
 | [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | **open** | A full region gives a Kafka group nothing |
 | [3745](bug-3745-unreadable-entries-pushed-out-the-log.md) | critical | fixed | Remote entries that nobody could read pushed out the log |
 | [3746](bug-3746-a-repair-in-a-split-refused-appends.md) | medium | fixed | With no retention, a repair in a split refused appends |
@@ -488,7 +488,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | **open** | Kafka consumers skip new records after an overrule |
 | [3783](bug-3783-an-overrule-undid-a-raise.md) | critical | fixed | An overrule of the epoch lane undid a raise |
 | [3784](bug-3784-a-fenced-writer-appended-after-an-overrule.md) | critical | fixed | A fenced writer appended again after an overrule |
-| [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | **open** | An accepted loss ended unrelated Kafka groups and state machines |
+| [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | fixed | An accepted loss ended unrelated Kafka groups and state machines |
 | [3786](bug-3786-a-restore-moved-offsets.md) | critical | fixed | A restore moved the offsets of entries before trimmed ones |
 | [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | **open** | Beside a retired region, an overruled lane never serves |
 | [3790](bug-3790-a-deletion-overtook-the-copy.md) | critical | fixed | A deletion overtook the entries before it |
@@ -505,11 +505,29 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3818](bug-3818-http-refused-a-grant-by-shards.md) | low | fixed | HTTP refused a grant that named each shard of a topic |
 | [3830](bug-3830-intact-offsets-before-a-loss-were-called-damaged.md) | high | fixed | Intact offsets before a loss were called damaged |
 | [3850](bug-3850-a-search-for-a-time-passed-whole-records.md) | medium | fixed | A search for a time passed whole records between two lost batches |
-| [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | **open** | A new region joins without a retired region's entries |
-| [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | **open** | After a trim, one cut link keeps a new region from joining |
+| [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | fixed | A new region joined without a retired region's entries |
+| [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | fixed | After a trim, one cut link kept a new region from joining |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | **open** | A full region does not obey another region's deletion |
-| [3860](bug-3860-a-region-added-after-a-restore-never-joins.md) | high | **open** | A region that is added after a restore may never join |
-| [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | **open** | A join succeeds though its start is then dropped |
+| [3860](bug-3860-a-region-added-after-a-restore-never-joins.md) | high | fixed | A region that was added after a restore might never join |
+| [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | fixed | A join succeeded though its start was then dropped |
+| [3900](bug-3900-javas-old-batch-was-stored-twice.md) | high | fixed | A batch that Java retried behind five newer ones was stored twice |
+| [3901](bug-3901-an-abandoned-commit-landed-last.md) | medium | fixed | A Kafka commit that its client had given up replaced later ones |
+| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | **open** | A change of leader reorders the records of a producer without idempotence |
+| [3920](bug-3920-a-script-forbade-a-repeat-at-a-heal.md) | low | fixed | A script forbade a repeat that a heal allows |
+| [3922](bug-3922-short-lived-standbys-kept-no-places.md) | medium | fixed | Standbys that each lived for under 7 s kept no places |
+| [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | **open** | A join just after a long split is told that a live group has expired |
+| [3930](bug-3930-a-repair-refused-a-copy-for-its-tombstones.md) | critical | fixed | A repair refused a copy for ever, for tombstones that hid nothing |
+| [3940](bug-3940-status-was-healthy-with-every-region-retired.md) | medium | fixed | `status` was healthy once two regions had retired each other |
+| [3941](bug-3941-status-was-healthy-with-hung-disks.md) | medium | fixed | `status` was healthy while an idle region's disks had hung |
+| [3942](bug-3942-status-was-healthy-with-a-full-node.md) | medium | fixed | `status` was healthy with a full node |
+| [3943](bug-3943-status-said-nothing-of-a-stuck-drain.md) | low | fixed | `status` had no warning of a stuck drain |
+| [3944](bug-3944-status-ignored-the-authority.md) | medium | fixed | `status` was healthy while nodes trusted different authorities |
+| [3945](bug-3945-a-broken-install-left-half-a-program.md) | medium | fixed | A broken `deploy/install` left half a program |
+| [3946](bug-3946-a-stored-batch-was-refused-as-its-secret-was-revoked.md) | critical | fixed | A stored Kafka batch was refused for good as its secret was revoked |
+| [3947](bug-3947-status-vouched-for-files-that-a-node-had-not-read.md) | low | fixed | `status` was healthy before a node had read its new files |
+| [3970](bug-3970-a-running-client-misnamed-a-new-region.md) | medium | fixed | A running client called a new region `region-3` |
+| [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | **open** | A leap of a node's clock passes for a queue |
+| [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | **open** | Remote entries wait for a bucket that is down |
 
 <!-- end -->
 

@@ -121,19 +121,17 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
 | [3724](bug-3724-many-places-lock-regions-out-of-a-group.md) | low | With thousands of places, a group in every region admits only one |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
-| [3743](bug-3743-a-live-group-expires-at-a-heal.md) | high | A group with a live member loses its places at a heal |
 | [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | A full region gives a Kafka group nothing |
 | [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | Questions between two regions' heads had no relay |
 | [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | Kafka consumers skip new records after an overrule |
-| [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | An accepted loss ended unrelated Kafka groups and state machines |
 | [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | Beside a retired region, an overruled lane never serves |
 | [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | One token's connections held a gateway's thread for seconds |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
-| [3851](bug-3851-a-new-region-joins-without-a-retired-ones-entries.md) | high | A new region joins without a retired region's entries |
-| [3852](bug-3852-one-cut-link-keeps-a-new-region-from-joining.md) | medium | After a trim, one cut link keeps a new region from joining |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
-| [3860](bug-3860-a-region-added-after-a-restore-never-joins.md) | high | A region that is added after a restore may never join |
-| [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | A join succeeds though its start is then dropped |
+| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | A change of leader reorders the records of a producer without idempotence |
+| [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | A join just after a long split is told that a live group has expired |
+| [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
+| [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | Remote entries wait for a bucket that is down |
 
 <!-- end -->
 
