@@ -21,6 +21,7 @@ Each has a connection of its own for those, apart from its coordinator's. One an
 | Give a commit a leader epoch that names its group, for the client to send back | Tried with librdkafka against Apache Kafka. It went from `OffsetFetch` straight to `Fetch`, with no `OffsetForLeaderEpoch` to carry it. |
 | Go by Java's default client id, which has the group's name | Not built. A member that seeks to that offset, to rebuild its state, sends the same fetch as one that resumes, and would lose records. |
 | Before an unforced move, let the old home work on to a place that is a prefix of both regions' orders | Measured on real processes, 60 ms apart, with both writing for 10 s. At 20 records a second each, 101 of 434 places were such prefixes. At 100 and at 500, only the end was, so the move would wait for the writers to stop. A takeover also has no member left to work on. |
+| Refuse an unforced move if a committed record lies beyond the offset at which the group would resume | Built, as an independent reading proposed, and undone. In two tests of a takeover after a healed split, the new region's member never got a partition. The old home has no member left to work on, and the new region's order is fixed, so the refusal lasts. The group then works nowhere until an operator forces the move, which repeats the same records. |
 | Give the group offsets of its own | Not built. Its lag would be wrong, and so would any offset that its program stores. |
 
 **Test.** Its scripts in [testing/reproductions](../testing/reproductions/list.txt), which are expected to fail.
