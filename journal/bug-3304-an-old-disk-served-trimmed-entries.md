@@ -35,6 +35,8 @@ One of three things has to give, whatever the design:
 A refused connection does not tell the runs apart, since firewalls refuse too. Nor does it help that a saw the others die, as in the open script: they may have trimmed during the cut.
 Two stale nodes are the same case, with the pair in the place of a. To need all three would stop reads whenever one stays down after a power cut.
 
-An independent review found that this shows a trade-off, and not that no fix exists. The lease costs only availability, which the project gives up before a right answer. It has not been tried.
+An independent review found that this shows a trade-off, and not that no fix exists. The lease costs only availability, which the project gives up before a right answer.
+It was then tried in part: a replica served only while it heard another member. That passed the open script, and 144 scripts about power cuts, failovers and history, but failed `a_node_that_was_paused_through_a_trim_and_wakes_alone_gives_no_trimmed_entry`, whose later read got nothing.
+It was not kept. That failure was not traced, a trim would also have to wait out the lease, and the promises say that a sole survivor serves.
 
 **Test.** Three scripts in `stale_nodes.rs`, and mutant 3304. `open_bug_a_node_that_is_cut_off_gives_no_trimmed_entry` shows what is left.

@@ -1,4 +1,4 @@
-//! T11: a consumer group's log keeps its last [`GROUP_LOG_GRACE`], counting only time in which every lane took appends.
+//! T11: a consumer group's log keeps its last [`grace_age`], counting only time in which every lane took appends.
 //!
 //! A group's places are only in its log, where a live member stores them again every few seconds. Retention alone can
 //! overtake that: a heal moves the horizon by size past a whole backlog at once, and age is counted while appends are refused.
@@ -37,16 +37,20 @@ impl GraceClock {
         }
     }
 
-    /// Counts a step. Returns all that it has counted, once that is enough to log.
-    pub fn tick(&mut self, now: Time, layout: Layout, step: Duration) -> Option<Duration> {
+    /// Counts a step. Returns all that it has counted, once that is `spacing` or more.
+    pub fn tick(&mut self, now: Time, layout: Layout, step: Duration, spacing: Duration) -> Option<Duration> {
         let is_open =
             |lane| self.open_lanes.get(&lane).is_some_and(|at| now - *at < 2 * RETENTION_RESEND_INTERVAL);
         if (0..layout.lanes).map(Lane).all(is_open) {
             self.unlogged += step;
         }
-        (self.unlogged >= GROUP_LOG_GRACE / super::SAMPLES_PER_AGE)
-            .then(|| std::mem::take(&mut self.unlogged))
+        (self.unlogged >= spacing).then(|| std::mem::take(&mut self.unlogged))
     }
+}
+
+/// A region with a shorter `retain_age` may have disks for no more than that, and compaction frees them too late.
+pub(super) fn grace_age(state: &LaneState) -> Duration {
+    state.settings.retain_age().map_or(GROUP_LOG_GRACE, |age| age.min(GROUP_LOG_GRACE))
 }
 
 /// Whether a member could store its places on this head's lane now.

@@ -31,7 +31,7 @@ use sennit_wire::{
 pub(crate) use self::cutoffs::{cutoffs_of, expired_of};
 use self::cutoffs::{drop_unused_ages, log_expired, raise_shards, topic_ages, trim_shards, within};
 use self::deleted::DeletedSweep;
-use self::grace::{GraceClock, has_grace};
+use self::grace::{GraceClock, grace_age, has_grace};
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::service::Retention;
 use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
@@ -45,9 +45,7 @@ use crate::region::epoch::EpochAdvancer;
 use crate::state::{
     AgeSample, Ages, Change, GRACE_AGE_MS, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms,
 };
-use crate::timeouts::{
-    GROUP_LOG_GRACE, MAX_AGE_INTERVAL, MAX_KEY_CLOCK_STEP, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL,
-};
+use crate::timeouts::{MAX_AGE_INTERVAL, MAX_KEY_CLOCK_STEP, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
 
 /// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
 const SAMPLES_PER_AGE: u32 = 16;
@@ -398,9 +396,13 @@ impl Trimmer {
         if !self.counts_grace {
             return;
         }
-        let Some(elapsed) = self.grace_clock.tick(ctx.now, ctx.setup.layout, step) else { return };
+        let age = grace_age(&builder.state);
+        let Some(elapsed) = self.grace_clock.tick(ctx.now, ctx.setup.layout, step, age / SAMPLES_PER_AGE)
+        else {
+            return;
+        };
         let before = builder.state.retention.topic_ages.get(&GRACE_AGE_MS).cloned().unwrap_or_default();
-        let ages = self.aged(ctx, before.clone(), GROUP_LOG_GRACE, elapsed);
+        let ages = self.aged(ctx, before.clone(), age, elapsed);
         if ages != before {
             builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(GRACE_AGE_MS, ages))));
         }
