@@ -39,4 +39,4 @@ Topics with different retentions have no common horizon, and a region that was r
 A split keeps a round trip's worth of remote entries more. If a region stops admitting, its entries expire elsewhere up to five round trips later.
 
 **Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and the `nor_has_it_any_…` after it. Two mutants. Without the prefix, the scripts of a split failed under all five schedules that were tried, and that of a dying head under three.
-The case by size was never seen to fail. The audit's `expiries.py` allows no hole after a reader's first entry, so it can fail by what is left.
+The case by size was never seen to fail. The audit's `expiries.py` allows no hole after a reader's first entry, so it can fail by what is left. It has not been run with the prefix.

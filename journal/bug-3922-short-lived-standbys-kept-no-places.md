@@ -9,4 +9,4 @@
 **Fix.** It also repeats a plan that is 7 s older than its own heartbeat, by the heads' clocks. If the home has no members, it first tries to take the group, which a repeated plan would put off.
 A home whose clock is ahead delays the first repeat by as much. The member's own wait needs no clock, and stays.
 
-**Test.** `standbys_that_each_live_for_four_seconds_keep_the_places_through_a_long_split`, and `upgrades/short_lived_standbys_keep_no_places.py` in `testing/reproductions`.
+**Test.** `standbys_that_each_live_for_four_seconds_keep_the_places_through_a_long_split` failed without the fix. `upgrades/short_lived_standbys_keep_no_places.py` in `testing/reproductions` has not been run with it.
