@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** After an overrule, a consumer of a merged topic that keeps its own offsets can skip new records. That takes a lane on which its topics have only partitions that were added after their creation.
+**What happens.** After an overrule, a consumer of a merged topic that keeps its own offsets can skip new records. That takes a raise which gave its topics their first partition on that lane, after the last record that the lane kept.
 
 **How to avoid it.** Consume merged topics in a group, or move the consumer back after an overrule.
 
@@ -26,6 +26,6 @@
 A consumer before a hole shows it as lag, and an offset that was never given out is not out of range if it is in a hole. To place a hole takes a count, which may read the bucket, once for each of a broker's clients.
 If the lane lost everything, consumers that keep their own offsets repeat what it gets back from other regions. A restore closes the holes, and answers commits beyond them by their bookmarks. That is from reading.
 
-**Why the rest is left.** A merged topic has holes for the lanes of its topics' first partitions. If it had them for all, a raise onto a lane that was once overruled would change its offsets, and brokers would disagree until all had heard of the raise. Nothing orders a raise against an overrule.
+**Why the rest is left.** A merged topic has a hole only if one of its partitions was on the lane at that place. The first try went by the present partitions, and a raise onto a lane that had been overruled then changed the offsets of its records. A lane that has lost its records cannot tell a raise among those from one after the overrule.
 
-**Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.
+**Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. With `--late`, `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.

@@ -38,15 +38,22 @@ pub struct LogOffset {
 }
 
 impl OffsetMap {
-    /// It has holes for the lanes of `lane_shards`, among the records of `shards`.
+    /// It has a hole for each overrule of a lane that `had` one of the shards at that place.
     pub async fn load(
         client: &Client,
         base: u64,
         shards: &[Shard],
-        lane_shards: &[Shard],
+        had: impl Fn(Shard, &OverrulePlace) -> bool,
     ) -> Result<Self, ReadError> {
         let (overrule_mark, mut holes) = (client.overrule_mark(), Vec::new());
-        for place in client.overrule_places(lane_shards).await? {
+        let (layout, mut by_lane, mut places) =
+            (client.cluster().layout().of(client.origin()), shards.to_vec(), Vec::new());
+        by_lane.sort_by_key(|shard| layout.lane_of(*shard));
+        for in_lane in by_lane.chunk_by(|one, other| layout.lane_of(*one) == layout.lane_of(*other)) {
+            let all = client.overrule_places(in_lane).await?;
+            places.extend(all.into_iter().filter(|place| in_lane.iter().any(|shard| had(*shard, place))));
+        }
+        for place in places {
             let at = match client.offset_at_overrule(shards, &place).await {
                 // To put a hole too early skips nothing, and changes the offset of no record that follows it.
                 Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) => 0,

@@ -6,7 +6,7 @@
 use kafka_protocol::ResponseError;
 use sennit::kafka_groups::topics_under;
 use sennit::{Bookmark, Client, ReadError, Session, Shard, ShardSet, Stamp, Topic, TopicError};
-use sennit_wire::{MAX_ENTRY_SHARDS, MERGED_PREFIX};
+use sennit_wire::{MAX_ENTRY_SHARDS, MERGED_PREFIX, OverrulePlace};
 
 use crate::failure::Failure;
 use crate::group::Changelog;
@@ -91,11 +91,13 @@ impl Source {
         client: &Client,
         work: impl AsyncFn(&OffsetMap) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
-        // The shards that a raise adds bring no holes, or a lane's old overrule would change a merged topic's offsets then.
-        let firsts = self.merged.iter().flat_map(|topic| topic.shards().take(topic.first_shards() as usize));
-        let lane_shards = if self.is_merged() { firsts.collect() } else { self.shards.clone() };
+        // A later raise brings no hole, or it would change the offsets of a merged topic's records.
+        let had = |shard: Shard, place: &OverrulePlace| {
+            self.merged_topic_of(shard)
+                .is_none_or(|it| shard.number() < it.key_modulus_as_of(place.stamp.epoch()))
+        };
         loop {
-            let offsets = OffsetMap::load(client, self.base, &self.shards, &lane_shards).await?;
+            let offsets = OffsetMap::load(client, self.base, &self.shards, had).await?;
             let outcome = work(&offsets).await;
             if offsets.is_current(client) {
                 return outcome;

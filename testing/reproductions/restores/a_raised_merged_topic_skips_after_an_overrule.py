@@ -1,7 +1,11 @@
 """A consumer of a merged topic stores its own offset, and skips records after an overrule.
 
 Only a partition that a raise added is on the lane, which loses 50 of its records. The consumer must get all 100 new ones.
+The raise comes before the records that the lane keeps, or with `--late` after them. A raise that follows the overrule must
+change no offset of another merged topic.
 """
+import sys
+
 from confluent_kafka import Consumer, TopicPartition
 from disk_rig import main
 from loss_rig import LosingLane, lane_of
@@ -20,17 +24,27 @@ def read(cluster, topic, offset):
 def case(folder):
     rig = LosingLane(folder)
     cluster, session = rig.cluster, rig.client.session()
-    topic = rig.client.resize_topic(rig.topic(is_on_lane=False).name, 6)
+    name = rig.topic(is_on_lane=False).name
+    others = (rig.client.create_topic(f"other{n}", 1, "forever") for n in range(99))
+    other = next(it for it in others if lane_of(session.append(it, "0")) != rig.lane).name
+    if "--late" in sys.argv:
+        rig.take_snapshots()
+    topic = rig.client.resize_topic(name, 6)
     partition = next(it for it in range(6) if lane_of(session.append(topic.shard(it), "0")) == rig.lane)
-    merged = f"_merged.{topic.name}"
-    rig.take_snapshots()
-    cluster.produce(topic.name, [f"old{n}" for n in range(50)], partition=partition)
-    stored = read(cluster, merged, 0)[-1].offset() + 1
+    if "--late" not in sys.argv:
+        rig.take_snapshots()
+    cluster.produce(name, [f"old{n}" for n in range(50)], partition=partition)
+    stored = read(cluster, f"_merged.{name}", 0)[-1].offset() + 1
     rig.lose()
     new = [f"new{n}" for n in range(100)]
-    cluster.produce(topic.name, new, partition=partition)
-    skipped = set(new) - {it.value().decode() for it in read(cluster, merged, stored)}
-    return [f"it skipped {len(skipped)} of 100 new records"] * bool(skipped)
+    cluster.produce(name, new, partition=partition)
+    skipped = set(new) - {it.value().decode() for it in read(cluster, f"_merged.{name}", stored)}
+
+    cluster.produce(other, ["after"])
+    before = [it.offset() for it in read(cluster, f"_merged.{other}", 0)]
+    cluster.connect().resize_topic(other, 6)
+    after = [it.offset() for it in read(cluster, f"_merged.{other}", 0)]
+    return [f"it skipped {len(skipped)} of 100 new records"] * bool(skipped) + [f"a raise changed {before} to {after}"] * (before != after)
 
 
 main(case)

@@ -151,7 +151,8 @@ impl Topic {
         self.key_modulus_as_of(Epoch(u64::MAX))
     }
 
-    pub(crate) fn key_modulus_as_of(&self, epoch: Epoch) -> u32 {
+    #[doc(hidden)]
+    pub fn key_modulus_as_of(&self, epoch: Epoch) -> u32 {
         match self.own_raises().rfind(|raise| raise.epoch <= epoch) {
             Some(raise) => raise.modulus,
             None if self.listing.key_modulus == 0 => self.shard_count(),
@@ -250,8 +251,7 @@ impl Topic {
     }
 
     /// The count at which guards meet: the one that the region first heard of, or last raised it to.
-    #[doc(hidden)]
-    pub fn first_shards(&self) -> u32 {
+    pub(crate) fn first_shards(&self) -> u32 {
         self.last_raise().map_or(self.listing.first_shards, |raise| raise.modulus)
     }
 
