@@ -24,8 +24,10 @@
 
 **Cost.** Each overrule makes every Kafka group rebalance, and repeat what it had not committed. Format 7 has a new change and two new fields, and clients have a new request. Only a lane that has been overruled is asked.
 A consumer before a hole shows it as lag, and an offset that was never given out is not out of range if it is in a hole. To place a hole takes a count, which may read the bucket, once for each of a broker's clients.
-If the lane lost everything, consumers that keep their own offsets repeat what it gets back from other regions. A restore closes the holes, and answers commits beyond them by their bookmarks. That is from reading.
+If the lane lost everything, consumers that keep their own offsets repeat what it gets back from other regions. A restore closes the holes, so a commit from before any restore is answered by its bookmark, which needs its lane.
+
+**What an independent test of the holes found.** At first a restored cluster went by the bookmark only for a commit beyond a hole, and a group with an older one skipped records. A hole that a broker cannot place is [BUG-3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md).
 
 **Why the rest is left.** A merged topic has a hole only if one of its partitions was on the lane at that place. The first try went by the present partitions, and a raise onto a lane that had been overruled then changed the offsets of its records. A lane that has lost its records cannot tell a raise among those from one after the overrule.
 
-**Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. With `--late`, `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.
+**Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. So did `a_restore_makes_a_group_skip_after_an_overrule.py` without its fix. With `--late`, `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.

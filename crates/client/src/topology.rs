@@ -31,6 +31,13 @@ impl Client {
             .any(|anchor| machine.is_overruled_since(anchor))
     }
 
+    /// Whether the cluster may have been restored since the bookmark was made. A restored one knows of no earlier overrule.
+    #[doc(hidden)]
+    pub fn may_predate_restore(&self, bookmark: &Bookmark) -> bool {
+        let machine = &self.shared().state.lock().machine;
+        machine.routes().restores > 0 && !machine.routes().has_issued(bookmark.anchors.0[self.origin()])
+    }
+
     /// It asks no node, since nodes tell their clients of each change.
     pub fn topology(&self) -> Topology {
         let machine = &self.shared().state.lock().machine;

@@ -258,9 +258,10 @@ fn open(
     let (caller, readers, client_id) = (caller.clone(), readers.clone(), client_id.clone());
     let found = in_background(async move {
         let mut source = Source::find_at(&client, &topic, index, offset).await?;
-        let deleted = || Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's");
+        let outdated =
+            || Failure::new(ResponseError::OffsetOutOfRange, "the offset is of an earlier numbering");
         if offset < source.base {
-            return Err(deleted());
+            return Err(outdated());
         }
         source.changelog = Changelog::of(&caller.broker, &client_id, &topic);
         if let Some(group) = group_named_by(&client_id) {
@@ -271,9 +272,11 @@ fn open(
         let locate = async |offsets: &OffsetMap| {
             let end = offsets.after(session.end_offset(source.sets()).await?);
             let next = source.resume_at(&session, offsets, offset).await?;
+            // Clients drop records below the offset that they asked for.
+            let next = next.filter(|next| offsets.of_record(*next) >= offset);
             Ok(next.map(|next| Opening { span: Span { offset, end }, next, offsets: offsets.clone() }))
         };
-        let opening = source.with_offsets(&client, locate).await?.ok_or_else(deleted)?;
+        let opening = source.with_offsets(&client, locate).await?.ok_or_else(outdated)?;
         let span = opening.span;
         let open = async move {
             Cursor::open(&caller, readers, session, source, opening, permit).await.map(Box::new)

@@ -7,8 +7,6 @@
 use sennit::{Client, ReadError, Shard, Stamp};
 use sennit_wire::OverrulePlace;
 
-use crate::partition::INCARNATION_SHIFT;
-
 /// For each overrule. A topic's offsets have room for 128 of these.
 const HOLE_WIDTH: u64 = 1 << 36;
 
@@ -90,7 +88,10 @@ impl OffsetMap {
         let mut rest = offset.checked_sub(self.base)?;
         for hole in &self.holes {
             if rest < hole.at + hole.width {
-                return Some(LogOffset { next: rest.min(hole.at), original: rest });
+                // One so near the hole's end was given out by a broker that had to put the hole too early.
+                let original =
+                    rest.checked_sub(hole.width).filter(|_| hole.at < hole.width / 2).unwrap_or(rest);
+                return Some(LogOffset { next: original.min(hole.at), original });
             }
             rest -= hole.width;
         }
@@ -102,11 +103,6 @@ impl OffsetMap {
 pub async fn holes_before(client: &Client, shard: Shard, stamp: Stamp) -> Result<u64, ReadError> {
     let places = client.overrule_places(&[shard]).await?;
     Ok(places.iter().filter(|place| place.stamp < stamp).map(width_of).sum())
-}
-
-/// Whether an offset is so high that it may count a hole. A restored cluster has none of its original's.
-pub fn may_follow_hole(offset: u64) -> bool {
-    offset % (1 << INCARNATION_SHIFT) >= HOLE_WIDTH
 }
 
 fn width_of(place: &OverrulePlace) -> u64 {
@@ -125,6 +121,7 @@ mod tests {
         assert_eq!([2, 3, 4, 5].map(|it| map.after(it)), [1002, 1103, 1104, 1305]);
         let in_log = |offset| map.in_log(offset).map(|it| (it.next, it.original));
         assert_eq!([999, 1001, 1002, 1050].map(in_log), [None, Some((1, 1)), Some((2, 2)), Some((2, 50))]);
+        assert_eq!([1101, 1303].map(in_log), [(1, 1), (3, 3)].map(Some));
         assert_eq!([1102, 1103, 1150, 1305].map(in_log), [(2, 2), (3, 3), (4, 50), (5, 5)].map(Some));
     }
 }

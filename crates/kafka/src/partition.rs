@@ -5,7 +5,7 @@ use sennit::{Client, Shard, Topic, TopicError};
 use crate::failure::Failure;
 
 /// The offsets of a name's 1,024 topics then fit in the 53 bits of a JavaScript number.
-pub const INCARNATION_SHIFT: u32 = 43;
+const INCARNATION_SHIFT: u32 = 43;
 
 /// What is added to the log's offsets to give Kafka's. Clients know a topic only by its name, so each topic of a name
 /// starts above the one before. A deleted topic's offset is then out of range, and cannot skip records.

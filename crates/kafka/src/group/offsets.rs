@@ -29,7 +29,7 @@ use super::stored::{Commit, PartitionName, Stored, Version};
 use super::{code_of, coordinator_of, with_retries};
 use crate::broker::Caller;
 use crate::failure::Failure;
-use crate::offset_map::{OffsetMap, may_follow_hole};
+use crate::offset_map::OffsetMap;
 use crate::read_ahead::logged_ms;
 use crate::source::{Source, is_merged};
 
@@ -294,9 +294,9 @@ pub async fn bookmark_unless_rewound(
     Ok(commit.decode_bookmark().filter(|_| committed <= offset))
 }
 
-/// An offset holds only in the region that gave it, and only until its lane is overruled.
+/// An offset holds only in the region that gave it, and only until its lane is overruled or the cluster is restored.
 fn has_offset_here(client: &Client, version: Version, commit: &Commit) -> bool {
-    let holds = |bookmark| !client.may_predate_overrule(&bookmark) && !may_follow_hole(commit.offset);
+    let holds = |bookmark| !client.may_predate_overrule(&bookmark) && !client.may_predate_restore(&bookmark);
     version.origin == client.origin() && commit.decode_bookmark().is_none_or(holds)
 }
 
@@ -325,7 +325,10 @@ async fn offset_here(
             None => commit.offset,
         })
     };
+    let is_only_restored = version.origin == client.origin() && !client.may_predate_overrule(&bookmark);
     match source.with_offsets(client, find).await {
+        // A restore changes an offset only if there was an overrule before it.
+        Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) if is_only_restored => Ok(commit.offset),
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
         found => found.map_err(|error| for_groups(error.into())),
     }
