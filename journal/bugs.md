@@ -513,6 +513,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3900](bug-3900-javas-old-batch-was-stored-twice.md) | high | fixed | A batch that Java retried behind five newer ones was stored twice |
 | [3901](bug-3901-an-abandoned-commit-landed-last.md) | medium | fixed | A Kafka commit that its client had given up replaced later ones |
 | [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | **open** | A change of leader reorders the records of a producer without idempotence |
+| [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | **open** | A broker cannot always tell where an overrule's hole begins |
 | [3920](bug-3920-a-script-forbade-a-repeat-at-a-heal.md) | low | fixed | A script forbade a repeat that a heal allows |
 | [3922](bug-3922-short-lived-standbys-kept-no-places.md) | medium | fixed | Standbys that each lived for under 7 s kept no places |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | **open** | A join just after a long split is told that a live group has expired |
