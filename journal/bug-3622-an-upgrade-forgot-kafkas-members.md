@@ -4,7 +4,13 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** Each live Kafka group rebalances once, about 17 s after the upgrade from 0.5.0. That matters with `auto.offset.reset=latest`, on a partition that has older records and no commit. A group with any other commit then gets those records, though they precede its start. A group with none skips what is sent during the rebalance, as does any if the oldest record is lost or predates 0.5.0.
+**What happens.** Each live Kafka group rebalances once, about 17 s after the upgrade from 0.5.0. That matters with `auto.offset.reset=latest`, on a partition that has older records and no commit. A group with another commit on that topic then gets those records, though they precede its start. A group with none skips what is sent during the rebalance, as does any if the oldest record is lost or predates 0.5.0.
+
+**How to avoid it.** Give every partition a commit before the upgrade.
+
+**Kind.** Outages and stalls.
+
+**What happens.** After that rebalance, a Kafka group gets nothing while the oldest record of a partition with no commit takes over 2 s to read, as from a bucket that is down.
 
 **How to avoid it.** Give every partition a commit before the upgrade.
 
@@ -31,6 +37,9 @@ A lookup that failed or took 2 s also answered "no commit". Now the client is to
 | **A group that commits** | 0 | 10 |
 
 Each row is one run of the script with `history`. The third probably fails because a consumer that is told of no commit takes a while to ask for the end.
+
+**An independent test of the fourth fix** found two regressions. A program that restarted within the 17 s, and subscribed to one more topic, got all 1,000 of its old records. So the commit must now be on the same topic.
+And a slow bucket now stops the group, since the failed lookup is asked again. That stays: to answer "no commit" could skip records.
 
 **Why the rest is left.** If a partition has older records too, a consumer that began at the end must resume among them, and one that began at the start and has yet to commit must resume before them.
 0.5.0 stored neither its place nor its policy, and no request of a group carries them. To answer with the first skips records for the second kind, and to answer with the second gives the first kind history that it did not ask for.

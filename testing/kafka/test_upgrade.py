@@ -86,6 +86,8 @@ def test_members_that_joined_under_the_last_release_keep_their_group_and_their_g
     east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(3)
     commit(east, "other", topic, {0: 0})
     send(east, topic, [2], 3)
+    unread = cluster.create_topic(3)
+    send(east, unread, [2], 3)
     line = json.dumps({"data_base64": b64encode(record_of_members("mine")).decode()})
     cluster.run("append", "--shard", "_kafka.groups/7", "--input", "json", stdin=line)
     cluster.run("fault", "restart", "east-1")
@@ -100,13 +102,14 @@ def test_members_that_joined_under_the_last_release_keep_their_group_and_their_g
         answer = broker.call(OFFSET_COMMIT, 2, front + one_topic(topic, [struct.pack(">iqh", 0, offset, 0)]))
         return [answer.take("ih")[1] for _ in answer.partitions()]
 
-    def resumes_at(partition):
+    def resumes_at(partition, topic=topic):
         answer = broker.call(OFFSET_FETCH, 2, text("mine") + one_topic(topic, [struct.pack(">i", partition)]))
         return [answer.take("iqhh")[1] for _ in answer.partitions()]
 
     assert heartbeat() == 0
     assert resumes_at(2) == [-1], "a group that never commits would read its whole topic"
     assert (commit_as("old", 100), commit_as("expelled", 10)) == ([0], [ILLEGAL_GENERATION])
+    assert resumes_at(2, unread) == [-1], "a group would read all of a topic that is new to it"
     assert broker.call(LEAVE_GROUP, 0, text("mine") + text("expelled")).take("h") == (0,)
     poll_until(lambda: [member.member_id for member in describe(far, "mine").members] == ["works-in-east"])
     new = Member(east, topic, "mine", **{"auto.offset.reset": "latest"})

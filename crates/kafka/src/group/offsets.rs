@@ -214,7 +214,8 @@ async fn load(
         let answer = uncommitted(name.1 as i32);
         let Some((version, commit)) = last_commit(&client, &log, group, name).await? else {
             let Some(ms) = running_at_ms else { return Ok(answer) };
-            let has_committed = log.read(group, Stored::has_committed) == Some(true);
+            let commits_on_topic = |it: &Stored| it.committed_partitions().any(|(topic, _)| *topic == name.0);
+            let has_committed = log.read(group, commits_on_topic) == Some(true);
             let lookup = timeout(LEGACY_LOOKUP_WAIT, start_after_upgrade(&client, name, ms, has_committed));
             return match lookup.await.or(Err(ASK_AGAIN))?.map_err(for_groups) {
                 Ok(Some(offset)) => Ok(answer.with_committed_offset(offset as i64)),
@@ -351,7 +352,7 @@ async fn renumbered(client: &Client, (topic, index): &PartitionName, commit: &Co
 ///
 /// Members that were running at `ms` are due every later record. Release 0.5.0 stored neither their places nor their policy,
 /// so only the oldest offset is sure to skip nothing. Members that began at the end never asked for older records, though.
-/// So those come only to a group that commits. Any other would get its whole topic, and skips at every rebalance anyway.
+/// So those come only to a group that has committed on the topic. Any other may be new to it, and would get all of it.
 async fn start_after_upgrade(
     client: &Client,
     (topic, index): &PartitionName,
