@@ -131,6 +131,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | A change of leader reorders the records of a producer without idempotence |
 | [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | A broker cannot always tell where an overrule's hole begins |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | A join just after a long split is told that a live group has expired |
+| [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | A join waits for another region's backlog |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | Remote entries wait for a bucket that is down |
 
