@@ -28,6 +28,8 @@ If the lane lost everything, consumers that keep their own offsets repeat what i
 
 **What an independent test of the holes found.** At first a restored cluster went by the bookmark only for a commit beyond a hole, and a group with an older one skipped records. A hole that a broker cannot place is [BUG-3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md).
 
+A second independent test found that such a group still skipped records if a trim had followed its commit, since the failed lookup fell back on the old offset. It now gets the oldest offset at most, so it is not told of the trim, as in BUG-3903. See `restores/a_restore_makes_a_group_skip_after_an_overrule_and_a_trim.py`.
+
 **Why the rest is left.** A merged topic has a hole only if one of its partitions was on the lane at that place. The first try went by the present partitions, and a raise onto a lane that had been overruled then changed the offsets of its records. A lane that has lost its records cannot tell a raise among those from one after the overrule.
 
 **Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. So did `a_restore_makes_a_group_skip_after_an_overrule.py` without its fix. With `--late`, `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.

@@ -329,10 +329,20 @@ async fn offset_here(
     let is_only_restored = version.origin == client.origin() && !client.may_predate_overrule(&bookmark);
     match source.with_offsets(client, find).await {
         // A restore changes an offset only if there was an overrule before it.
-        Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) if is_only_restored => Ok(commit.offset),
+        Err(ReadError::Damaged { .. }) if is_only_restored => Ok(commit.offset),
+        // The commit precedes a trim. So if its offset is beyond the oldest, it is one that the overrule lost.
+        Err(ReadError::Trimmed { .. }) if is_only_restored => {
+            let oldest = oldest_offset(client, &source).await.map_err(|error| for_groups(error.into()))?;
+            Ok(commit.offset.min(oldest))
+        }
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
         found => found.map_err(|error| for_groups(error.into())),
     }
+}
+
+async fn oldest_offset(client: &Client, source: &Source) -> Result<u64, ReadError> {
+    let find = async |offsets: &OffsetMap| Ok(offsets.after(source.oldest_offset(&client.session()).await?));
+    source.with_offsets(client, find).await
 }
 
 /// The commit's present offset, if it lies among records that a trim of release 0.5.0 kept before erased ones (BUG-3074).
@@ -360,8 +370,7 @@ async fn start_after_upgrade(
     has_committed: bool,
 ) -> Result<Option<u64>, Failure> {
     let (source, session) = (Source::find(client, topic, *index as i32).await?, client.session());
-    let find = async |offsets: &OffsetMap| Ok(offsets.after(source.oldest_offset(&session).await?));
-    let oldest = source.with_offsets(client, find).await?;
+    let oldest = oldest_offset(client, &source).await?;
     let first = session.read(source.sets(), Start::Oldest, Until::End).await?.next().await.transpose()?;
     // A fetch is refused at an entry that has no offset.
     let is_due = first.is_none_or(|it| it.has_offset() && (has_committed || logged_ms(&it) as u64 >= ms));
