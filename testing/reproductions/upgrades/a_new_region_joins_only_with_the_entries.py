@@ -85,11 +85,11 @@ def case(folder):
         return not cluster.run("read", "--topic", "orders", "--from", "end", "--region", "south", "--timeout", "1s").returncode
 
     background(faults)
-    # The links share one rate, which a relayed record pays twice. So the time runs from when south last had more.
+    # The links share one rate, which a relayed record pays twice. So in a split the time runs from when south last had more.
     deadline, most = time.monotonic() + 22, 0
     while not serves():
         found = re.search(r"^south: .*, (\d+) entries", cluster.run("status").stdout, re.MULTILINE)
-        if found and int(found[1]) > most:
+        if "split" in sys.argv and found and int(found[1]) > most:
             deadline, most = time.monotonic() + 22, int(found[1])
         if time.monotonic() > deadline:
             say(cluster.run("status").stdout)

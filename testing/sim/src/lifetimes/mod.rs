@@ -364,11 +364,6 @@ impl Lifetime<'_> {
             }
             let (region, own, count) =
                 (self.random.pick(&self.world.regions()), name.clone(), writer.notes.len() as u64);
-            let stamp_of = |model: &Model, note| model.entries.get(note).and_then(|it| it.stamp);
-            let may_be_free = writer.notes.iter().all(|note| stamp_of(&self.model.borrow(), note).is_none());
-            if may_be_free && !name.starts_with(&format!("{region}-")) {
-                writer.other_owners.insert(region);
-            }
             let answers = self.call(region, async move |task| {
                 let client = task.session.client();
                 let orders = client.topic(ORDERS).await.expect("the cluster is healthy");
@@ -379,9 +374,9 @@ impl Lifetime<'_> {
             });
             for (note, answer) in writer.notes.iter().zip(answers).filter_map(|(note, it)| Some((note, it?)))
             {
-                let stamp = stamp_of(&self.model.borrow(), note);
+                let stamp = self.model.borrow().entries.get(note).and_then(|it| it.stamp);
                 assert!(
-                    answer == stamp.is_some() || !answer && writer.other_owners.contains(&region),
+                    answer == stamp.is_some(),
                     "`was_committed` told {name} {answer} of {stamp:?} in region {region}"
                 );
                 self.tally.add_evidence("answers to named writers", 1);

@@ -76,11 +76,11 @@ impl Definition {
         expected == found || *expected == found.clone().map(|found| Self { id: None, ..found })
     }
 
-    /// Whether it is one of these versions, perhaps with a later one's retention. That can travel ahead of the log (T9).
+    /// Whether it is one of these versions, perhaps with a later retention of the same topic, which can travel ahead of the log.
     pub fn is_among(found: &Option<Self>, versions: &[&Option<Self>]) -> bool {
         let has_later_retention = |place: usize| {
             let Some(version) = versions[place] else { return false };
-            let later = versions[place..].iter().map_while(|it| it.as_ref());
+            let later = versions[place..].iter().map_while(|it| it.as_ref().filter(|it| it.id == version.id));
             later
                 .map(|it| Some(Self { retain: it.retain, ..version.clone() }))
                 .any(|it| Self::matches(&it, found))
@@ -133,8 +133,6 @@ pub struct NamedWriter {
     /// By their numbers, from 1.
     pub notes: Vec<Note>,
     pub is_busy: bool,
-    /// The other regions that opened its name when a cut may have left that free. An owner is not told of others' appends.
-    pub other_owners: BTreeSet<Origin>,
 }
 
 #[derive(Default)]

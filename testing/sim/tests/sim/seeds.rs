@@ -50,6 +50,14 @@ fn seeds_that_once_failed_pass() {
     );
 }
 
+/// BUG-3860 and 3861.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn seeds_of_the_other_families_that_once_failed_pass() {
+    expect_clean(Family::Lifetimes, [96000071].into_iter());
+    expect_clean(Family::Readers, [96000070].into_iter());
+}
+
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn one_seed_gives_one_output() {

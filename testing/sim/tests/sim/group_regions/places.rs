@@ -50,7 +50,8 @@ fn a_member_that_works_through_that_heal_skips_nothing_and_its_repeats_are_named
         shop.world.mend_all();
         shop.trade(12);
         let counts = shop.counts_of_payments();
-        assert!(counts[..2] == [0, 0] && !counts[2..6].contains(&0), "payments: {counts:?}");
+        assert!(counts[..2] == [0, 0] && counts[2..6].iter().all(|it| [1, 2].contains(it)), "{counts:?}");
+        assert!(counts[2..6].iter().sum::<usize>() <= 6, "only the first side's two can repeat: {counts:?}");
         assert!(counts[6..].iter().all(|it| *it == 1), "payments: {counts:?}");
         let twice = shop.orders.iter().zip(counts).filter(|(_, count)| *count > 1).map(|(order, _)| *order);
         for (order, region) in Vec::from_iter(twice).into_iter().flat_map(|it| [(it, EAST), (it, WEST)]) {
