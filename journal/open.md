@@ -5,21 +5,23 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.5.0
 
-Journal [530](530-the-first-fixes-after-0.5.0.md), [531](531-the-second-fixes-after-0.5.0.md) and [533](533-the-third-fixes-after-0.5.0.md) say what was tested. Take these first, in this order:
+Journal [530](530-the-first-fixes-after-0.5.0.md), [531](531-the-second-fixes-after-0.5.0.md), [533](533-the-third-fixes-after-0.5.0.md) and [535](535-the-last-fixes-of-0.6.0.md) say what was tested. Take these first, in this order:
 
-1. **Losses and wrong answers with a fix left to try:** BUG-3785, 3861, 3743, 3851, 3782, 3155, 3622, 3098, 3304, 3057 and 3080. **What is left of BUG-3785 comes from its fix.** The strict `expiries.py` still fails in a split. Journal 533 has untried remedies for three of the bugs.
-2. **Outages:** BUG-3860, 3787, 3741, 3852, 3853, 3201, 3306, 3346, 3158, 3633, 3761, 3588, 3006, 3744, 3724, 3816, 340 and 361. **BUG-3852 and 3201 are regressions.** BUG-384 and 386 are untouched.
+1. **Losses and wrong answers:** BUG-3782, 3903, 3902, 3155, 3622, 3098, 3304, 3057 and 3080. **BUG-3903 comes from the fix of 3782.** Each one's file has what was tried, and what is left to try. For BUG-3304, a trial lease passed its script, but broke a test of stale nodes, which was not traced.
+2. **Outages:** BUG-3787, 3741, 3853, 3201, 3306, 3346, 3158, 3633, 3761, 3588, 3006, 3744, 3724, 3816, 3923 to 3925, 3971, 3972, 340 and 361. **BUG-3201, 3924, 3925 and the stall of 3622 are regressions.** BUG-384 and 386 are untouched.
 3. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
-4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0. The named test of 104 still passes with its bug.
+4. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.
 
 The seeds of lifetimes and of damage do not find BUG-3091 or 3098 with their fixes taken out (journal 548). No sweep floods all three ports at once ([550](550-every-request-at-its-largest.md#what-it-leaves)).
 
 Not checked:
 
-- **Five of 1,024 scripts fail under `SENNIT_SIM_SALT=1732`, and one may be a skip.** In `a_group_that_two_regions_create_from_the_end_skips_and_repeats_nothing_since_the_earlier_start`, two orders had no payment, and one had two. That is not traced.
-  The hovering member and `a_backlog_takes_half_of_a_slow_disk` miss their limits, and two scripts of `oldest` miss their cases.
+- Under `SENNIT_SIM_SALT=1732`, the hovering member and `a_backlog_takes_half_of_a_slow_disk` missed their limits.
+- **Journal 535 has [leads that nobody has followed](535-the-last-fixes-of-0.6.0.md#independent-tests-of-the-fixes),** of which the worst is Kafka groups that stall for minutes under repeated faults.
+- The tour failed once on a machine with a load of 130: just after `dev` was healthy, one node did not hear from another.
+- The test of BUG-3943 was never seen to fail, and most planted bugs of BUG-3743, 3782, 3851, 3861 and 3930 have not run. No test has overruled a lane under Kafka's clients in several regions. `deploy/install` has run only with a stand-in for ssh.
 - BUG-3802's script for moved connections has not run on busy cores since Kafka's turns were undone.
-- **Five failed seeds have causes, but no fix or script** ([533](533-the-third-fixes-after-0.5.0.md#new-seeds)). Take 96001339 first, since it may be a repair that stalls.
+- Seeds 96000058 and 96000091 of `lifetimes` fail, since the test's own probe makes another region the owner of a writer's name.
 - **`replays_take_what_appends_leave_of_a_link` is near its limit, and any change of timing can fail it.** It and two other scripts are late under some salts (journal 576).
 - In `test_history.py`, DeleteRecords once timed out on overloaded cores. BUG-3082's script fails under load, and one of five set-ups of BUG-3746's found no node up. None is traced.
 - Seed 95004572, in which a disk stays full, is not traced. Nor are heals of 1.1 to 1.8 s on busy cores. Refused appends may count towards `retain_bytes`.
@@ -64,7 +66,7 @@ These gaps in the fixes have no test:
 | Operations | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
 | Separate machines | [They hold 2 million a second, and not 3](470-the-full-load-on-separate-machines.md). The hot spot, the catch-up and scaling to 24 servers are missed. No node has returned from a power loss there. |
 | The manual | It has about 38,000 words, and the aim was 35,000. |
-| Planted bugs | All of them apply. Of 123 that were moved to follow their code, 14 have run since. Twelve were caught. The named tests of 104 and 1254 passed, and the other scripts did not finish. |
+| Planted bugs | All of them apply. Of 123 that were moved to follow their code, 14 have run since. Twelve were caught. The other two, 104 and 1254, have stricter tests now, which catch them. |
 
 These are built and not in use. Each commit is in the history, and its changes are not in the tree.
 
