@@ -33,9 +33,10 @@ They also read the fault tests that were changed:
 | That model, for retentions | It took a retention from another topic of the same name. | Mended |
 | BUG-3920's second script | It let four orders repeat without limit. | Two may repeat once. |
 | `oldest.rs` | It asks that some read began late, and not the last. The check for holes is the same. | Kept |
+| BUG-3903's script | It took "out of range" for an answer even if no offset had moved. | Mended |
 | Those of bundles, and of a proposal that is never settled | As strict | Kept |
 
-Nobody else has checked those four corrections, or the last fixes of BUG-3622 and 3782.
+Nobody else has checked those five corrections, or the last fixes of BUG-3622 and 3782.
 
 Their leads, which nobody has followed:
 

@@ -4,7 +4,7 @@
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** A Kafka consumer whose offset is from before an overrule may not be told that records after the overrule have been trimmed. If every copy of the first such record is damaged, the partition's earlier records get higher offsets. Consumers may repeat them, and find those offsets out of range if the damage is mended.
+**What happens.** A Kafka consumer whose offset is from before an overrule may not be told that records after the overrule have been trimmed. If every copy of the first such record is damaged, the partition's earlier records get higher offsets. Consumers may repeat them, and find those offsets out of range if the damage is mended. With `auto.offset.reset=latest`, they then skip intact records.
 
 **How to avoid it.** Let consumers catch up after an overrule.
 

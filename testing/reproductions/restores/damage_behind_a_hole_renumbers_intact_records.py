@@ -65,8 +65,8 @@ def case(folder):
     cluster.show("status", "--wait", 20)
     restart(cluster)
     rest = read(cluster, topic.name, during["kept4"] + 1)
-    skipped = set() if rest is None else set(kept[5:]) - set(rest)
     moved = [value for value in kept if before[value] != during[value]]
+    skipped = set() if rest is None and moved else set(kept[5:]) - set(rest or ())
     if "--offsets" in sys.argv:
         return [f"{len(moved)} intact records changed their offsets"] * bool(moved)
     return [f"the consumer skipped {len(skipped)}"] * bool(skipped)
