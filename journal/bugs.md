@@ -518,6 +518,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3922](bug-3922-short-lived-standbys-kept-no-places.md) | medium | fixed | Standbys that each lived for under 7 s kept no places |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | **open** | A join just after a long split is told that a live group has expired |
 | [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | **open** | A join waits for another region's backlog |
+| [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | **open** | A standby that came and went in a split stops a new group's home |
 | [3930](bug-3930-a-repair-refused-a-copy-for-its-tombstones.md) | critical | fixed | A repair refused a copy for ever, for tombstones that hid nothing |
 | [3940](bug-3940-status-was-healthy-with-every-region-retired.md) | medium | fixed | `status` was healthy once two regions had retired each other |
 | [3941](bug-3941-status-was-healthy-with-hung-disks.md) | medium | fixed | `status` was healthy while an idle region's disks had hung |

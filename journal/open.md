@@ -18,7 +18,8 @@ Not checked:
 
 - Under `SENNIT_SIM_SALT=1732`, the hovering member and `a_backlog_takes_half_of_a_slow_disk` missed their limits.
 - **Journal 535 has [leads that nobody has followed](535-the-last-fixes-of-0.6.0.md#independent-tests-of-the-fixes),** of which the worst is Kafka groups that stall for minutes under repeated faults.
-- The tour failed once on a machine with a load of 130: just after `dev` was healthy, one node did not hear from another.
+- **Three tests of processes failed at a load of 130 to 220, and are not fixed.** In the tour, twice, `status` found nodes silent just after `dev` was healthy. In `s3_lets_a_split_outlast_the_disks`, the catch-up timed out.
+  In `a_group_works_in_one_region_…`, `group move` succeeded and the old home took the group back. From reading, its standby asks again if a move is slower than a session's timeout, since the new home has no member.
 - The test of BUG-3943 was never seen to fail, and most planted bugs of BUG-3743, 3782, 3851, 3861 and 3930 have not run. No test has overruled a lane under Kafka's clients in several regions. `deploy/install` has run only with a stand-in for ssh.
 - BUG-3802's script for moved connections has not run on busy cores since Kafka's turns were undone.
 - Seeds 96000058 and 96000091 of `lifetimes` fail, since the test's own probe makes another region the owner of a writer's name.
@@ -134,6 +135,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | A broker cannot always tell where an overrule's hole begins |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | A join just after a long split is told that a live group has expired |
 | [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | A join waits for another region's backlog |
+| [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | Remote entries wait for a bucket that is down |
 
