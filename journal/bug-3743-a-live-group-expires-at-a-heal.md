@@ -16,7 +16,7 @@ since compaction hurries only for `retain_bytes` or a full disk. `an_idle_group_
 **Other ways.** To hold the whole region's horizon would keep a full disk full. To give every group's log an hour would make each region with a group rewrite its expired files, and keep an hour of its bucket.
 To keep the last plan for ever would do that without end.
 
-**The cost.** A region with retention and a group logs its ages about once a second. While the grace binds, expired files are rewritten where otherwise they would be deleted, and a bucket keeps its objects.
+**The cost.** A region with retention and a group logs its ages about once a second. While the grace binds, expired files are rewritten where otherwise they would be deleted, and a bucket keeps its objects. In an independent test with a `retain_age` of 15 s, refusals after a burst lasted about 4 s longer with a group. Near the disks' capacity, 29 appends were refused with one, and none without.
 It binds for 15 s after the first group is created and after such a heal, and always if `retain_bytes` holds less than 15 s of appends.
 Three real nodes with `retain_bytes` of 16 MiB took 12 MB/s for 35 s. With a group and without one, they refused nothing, and a disk peaked at 26 MB.
 
