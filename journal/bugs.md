@@ -531,6 +531,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3970](bug-3970-a-running-client-misnamed-a-new-region.md) | medium | fixed | A running client called a new region `region-3` |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | **open** | A leap of a node's clock passes for a queue |
 | [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | **open** | Remote entries wait for a bucket that is down |
+| [3980](bug-3980-the-pacer-stayed-at-its-least-rate.md) | medium | fixed | The pacer stayed at its least rate |
 
 <!-- end -->
 

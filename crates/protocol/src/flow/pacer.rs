@@ -212,7 +212,8 @@ impl Pacer {
         if self.readings[0] > MIN_TARGET + 4 * self.jitter {
             return;
         }
-        if self.queue.is_some() && now - self.busy.since >= LONG_QUEUE {
+        // With nothing delivered yet, the link is unmeasured. A limit of zero would never grow.
+        if self.queue.is_some() && now - self.busy.since >= LONG_QUEUE && self.busy.bytes > 0.0 {
             self.limit = Some(Limit { bytes_per_s: self.busy.bytes_per_s(now), at: now, is_confirmed: true });
             self.bytes_per_s = MIN_BYTES_PER_S.max((self.busy.bytes_per_s(now) * (1.0 - CUT)) as u64);
         }
@@ -385,6 +386,23 @@ mod tests {
                 "{bytes_per_s}, {lag_ticks}: {share}, {longest:?}"
             );
         }
+    }
+
+    /// BUG-3980.
+    #[test]
+    fn the_rate_recovers_from_a_long_queue_that_ended_before_any_delivery() {
+        let mut pacer = Pacer::default();
+        for tick in 1..=20 {
+            pacer.record_sent(if tick > 15 { 100_000 } else { 0 });
+            pacer.tick(Time(tick * 20_000_000), Duration::from_millis(50 + tick));
+        }
+        assert!(pacer.bytes_per_s < FULL_BYTES_PER_S);
+        pacer.tick(Time(21 * 20_000_000), Duration::ZERO);
+        for tick in 22..=500 {
+            pacer.record(pacer.bytes_per_s / 50);
+            pacer.tick(Time(tick * 20_000_000), Duration::ZERO);
+        }
+        assert!(!pacer.is_near_least(), "{}", pacer.bytes_per_s);
     }
 
     /// BUG-2702. These are the readings of a sender whose region had no appends.
