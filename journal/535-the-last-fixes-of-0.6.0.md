@@ -36,7 +36,7 @@ They also read the fault tests that were changed:
 | BUG-3903's script | It took "out of range" for an answer even if no offset had moved. | Mended |
 | Those of bundles, and of a proposal that is never settled | As strict | Kept |
 
-Nobody else has checked those five corrections, or the last fixes of BUG-3622 and 3782.
+Nobody else has checked those five corrections, BUG-3930's and 3980's fixes, or the last ones of BUG-3622 and 3782. [536](536-the-last-check-of-0.6.0.md) has the last check of the promises.
 
 Their leads, which nobody has followed:
 
@@ -48,7 +48,12 @@ Their leads, which nobody has followed:
 
 ## New seeds
 
-SEEDS
+2,000 usual seeds ran from 97000000, and 600 of the scripts under `SENNIT_SIM_SALT=2154`, before BUG-3980's fix. The machine had no time for more. 160 new seeds of `lifetimes` passed with the fixes of joins.
+
+| Failure | Cause |
+|---|---|
+| Seed 97000076 | The test's. It wiped five lanes' whole first replica sets 2 ms after the founding, so they wait for an overrule (BUG-3760). They had no records. Its model counts any node as the keeper of such a lane. That is not mended. |
+| `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again` | [BUG-3980](bug-3980-the-pacer-stayed-at-its-least-rate.md). It passes with the fix. |
 
 ## What the fixes cost
 

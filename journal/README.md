@@ -334,6 +334,7 @@ Older entries use earlier words:
 | 533 | [The third fixes after 0.5.0](533-the-third-fixes-after-0.5.0.md) | A measurement |
 | 534 | [The promises on c2456e7c](534-the-promises-on-c2456e7c.md) | A measurement |
 | 535 | [The last fixes of 0.6.0](535-the-last-fixes-of-0.6.0.md) | A measurement |
+| 536 | [The last check of 0.6.0](536-the-last-check-of-0.6.0.md) | A measurement |
 | 550 | [Every request at its largest](550-every-request-at-its-largest.md) | A measurement |
 | 560 | [Restless programs in several regions](560-restless-programs-in-several-regions.md) | A measurement |
 | 576 | [The failures under salt 1311](576-the-failures-under-salt-1311.md) | A measurement |

@@ -22,6 +22,8 @@ Not checked:
   In `a_group_works_in_one_region_…`, `group move` succeeded and the old home took the group back. From reading, its standby asks again if a move is slower than a session's timeout, since the new home has no member.
 - The test of BUG-3943 was never seen to fail, and most planted bugs of BUG-3743, 3782, 3851, 3861 and 3930 have not run. No test has overruled a lane under Kafka's clients in several regions. `deploy/install` has run only with a stand-in for ssh.
 - BUG-3802's script for moved connections has not run on busy cores since Kafka's turns were undone.
+- **No independent test has run the fixes of BUG-3930 and 3980, or the last ones of 3622 and 3782.** The [last check of the promises](536-the-last-check-of-0.6.0.md) was not on a quiet machine, and judged half of them.
+- Seed 97000076 fails, since the test wipes a lane's whole first replica set.
 - Seeds 96000058 and 96000091 of `lifetimes` fail, since the test's own probe makes another region the owner of a writer's name.
 - **`replays_take_what_appends_leave_of_a_link` is near its limit, and any change of timing can fail it.** It and two other scripts are late under some salts (journal 576).
 - In `test_history.py`, DeleteRecords once timed out on overloaded cores. BUG-3082's script fails under load, and one of five set-ups of BUG-3746's found no node up. None is traced.
