@@ -88,18 +88,3 @@ pub(crate) fn unlogged_counts(catalogue: &Catalogue) -> Vec<(TopicId, TopicDefin
     };
     catalogue.topics.iter().filter_map(amended).collect()
 }
-
-/// Before format 7, a lane kept no horizon, but only what each stream had lost.
-pub(crate) fn can_store_horizons(format: u32) -> bool {
-    format >= 7
-}
-
-/// Before format 7, a trim erases all that it hides.
-pub(crate) fn can_store_holds(format: u32) -> bool {
-    format >= 7
-}
-
-/// Before format 7, an overrule interrupts no named writer and logs no place, and lanes keep no topics for the epoch lane.
-pub(crate) fn can_store_overrule_repairs(format: u32) -> bool {
-    format >= 7
-}

@@ -22,7 +22,7 @@ use super::size::place_at;
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::messages::TopicHorizons;
-use crate::state::legacy::{SUSPENSION_AGE_MS, can_store_holds, can_store_horizons};
+use crate::state::legacy::SUSPENSION_AGE_MS;
 use crate::state::{Ages, Change, GRACE_AGE_MS, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
@@ -106,7 +106,7 @@ pub(super) fn within(horizon: &OrderPlace, shipped: &EpochVector) -> OrderPlace 
 }
 
 pub(super) fn log_expired(ctx: &NodeContext, builder: &mut RecordBuilder, expired: Expired) {
-    if can_store_horizons(ctx.store.version()) && expired != Expired::default() {
+    if expired != Expired::default() {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::Expired(expired.into()))));
     }
 }
@@ -160,8 +160,7 @@ pub(crate) fn trim_shards(
     builder.count_as_entry();
     for origin in ctx.setup.cluster.origins() {
         assert!(wanted.iter().all(|it| it.place[origin] <= end[origin]), "T1: a cutoff is beyond the end");
-        let is_held = |it: &&SharedCutoff| it.is_held && can_store_holds(ctx.store.version());
-        let (held, erased): (Vec<_>, Vec<_>) = wanted.iter().partition(is_held);
+        let (held, erased): (Vec<_>, Vec<_>) = wanted.iter().partition(|it| it.is_held);
         let [held, erased] = [held, erased].map(|some| {
             let shards =
                 some.into_iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));

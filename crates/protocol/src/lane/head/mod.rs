@@ -45,7 +45,6 @@ use crate::messages::{
     Ack, AtomicMessage, AtomicMessages, ClockUpdate, ConnectionId, HeadMessage, LaneProgress, LogStatus,
     Proposal, ToCoordinator, ToParticipant,
 };
-use crate::state::legacy::can_store_overrule_repairs;
 use crate::state::{Change, KeyClaim, Placement, WriterName};
 use crate::timeouts::{CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
 
@@ -116,10 +115,8 @@ impl Head {
         let is_epoch_lane = lane == ctx.setup.layout.epoch_lane();
         if placement.overruled {
             builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
-            if can_store_overrule_repairs(ctx.store.version()) {
-                builder.change(ctx, Change::InterruptWriters);
-                builder.log_overrule_place(ctx, placement.overrules);
-            }
+            builder.change(ctx, Change::InterruptWriters);
+            builder.log_overrule_place(ctx, placement.overrules);
             builder.change(ctx, Change::DoubtKeys);
             builder.change(ctx, Change::DoubtUndatedKeys);
             lost_keys::forget_if_known(ctx, &mut builder);

@@ -18,7 +18,6 @@ use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
 use crate::messages::{ConnectionId, HeadMessage, HeadTime, LaneTopics};
-use crate::state::legacy::can_store_overrule_repairs;
 use crate::state::{Change, bit};
 use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
 
@@ -120,9 +119,7 @@ impl Head {
     }
 
     pub(super) fn handle_shard_counts(&mut self, ctx: &NodeContext, topics: LaneTopics) {
-        for (id, topic) in
-            topics.raised.into_iter().filter(|_| can_store_overrule_repairs(ctx.store.version()))
-        {
+        for (id, topic) in topics.raised {
             let known = self.builder.state.raised_topics.get(&id);
             if known.is_none_or(|it| it.definition.shards < topic.definition.shards) {
                 self.builder.change(ctx, Change::RaisedTopic(id, topic.into()));

@@ -7,7 +7,6 @@ use sennit_wire::{Cutoffs, Lane, Origin, Stream};
 
 use super::{Log, RecordBuilder};
 use crate::context::NodeContext;
-use crate::state::legacy::can_store_overrule_repairs;
 use crate::state::{Archives, CatalogueChange, Change, Holds, RetentionChange, TrimPoint};
 
 /// Lets the store drop what a lane has committed to trimming.
@@ -81,10 +80,8 @@ pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archi
 /// T9: for an epoch lane that may have lost a change of policy.
 /// K6: it may also have lost raises and deletions, which the other lanes remember.
 pub(crate) fn doubt_catalogue(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    if can_store_overrule_repairs(ctx.store.version()) {
-        let lanes = (0..ctx.setup.layout.lanes).map(Lane).collect();
-        builder.change(ctx, Change::Catalogue(Box::new(CatalogueChange::UnheardLanes(lanes))));
-    }
+    let lanes = (0..ctx.setup.layout.lanes).map(Lane).collect();
+    builder.change(ctx, Change::Catalogue(Box::new(CatalogueChange::UnheardLanes(lanes))));
     tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
     builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(true))));
 }
