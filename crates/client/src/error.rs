@@ -234,6 +234,8 @@ pub enum BadEntry {
     HeadersTooLarge,
     #[error("each of an entry's headers needs a name of its own")]
     HeaderName,
+    #[error("header names that begin with `sennit.` are reserved; rename the header, or leave it out")]
+    ReservedHeader,
 }
 
 impl From<BadEntry> for AppendError {

@@ -9,7 +9,7 @@
 
 use std::borrow::Cow;
 
-use sennit_wire::{Malformed, ShardSet, Shards, put_varint, take_number, take_slice};
+use sennit_wire::{Malformed, RESERVED_HEADER_PREFIX, ShardSet, Shards, put_varint, take_number, take_slice};
 
 pub use crate::limits::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
 use crate::machine::{Destination, Destinations};
@@ -66,6 +66,18 @@ pub trait AsEntry {
     fn as_rich(&self) -> Option<RichEntry<&[u8]>> {
         None
     }
+
+    /// Whether the SDK has checked its headers, and then added one with a reserved name.
+    #[doc(hidden)]
+    fn has_own_header(&self) -> bool {
+        false
+    }
+}
+
+/// Refuses an application's header that could be taken for one of Sennit's own.
+#[inline]
+pub(crate) fn check_header_name(name: &[u8]) -> Result<(), BadEntry> {
+    if name.starts_with(RESERVED_HEADER_PREFIX.as_bytes()) { Err(BadEntry::ReservedHeader) } else { Ok(()) }
 }
 
 /// A [`NewEntry`] that borrows its parts.
@@ -120,7 +132,7 @@ impl Metadata {
         } else if !headers.iter().enumerate().all(is_new) {
             Err(BadEntry::HeaderName)
         } else {
-            Ok(())
+            headers.iter().try_for_each(|(name, _)| check_header_name(name.as_bytes()))
         }
     }
 
@@ -163,6 +175,9 @@ impl<'a> Addressed<'a> {
         let shards = choose_destinations(sets.into_iter().map(Into::into).inspect(note), entry);
         let has_topic = shards.iter().any(|it| it.shard.topic().is_some());
         if let Some(rich) = entry.as_rich() {
+            if !entry.has_own_header() {
+                rich.validate()?;
+            }
             return has_topic
                 .then(|| Self { shards, payload: rich.encode().into(), is_by_id })
                 .ok_or(BadEntry::NeedsTopic);

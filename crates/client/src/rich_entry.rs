@@ -11,6 +11,7 @@ use sennit_wire::{
     HAS_TIMESTAMP, SECOND_FORM, put_varint, take_number, take_slice, take_varint, varint_width,
 };
 
+use crate::metadata::check_header_name;
 use crate::{AsEntry, BadEntry};
 
 const NULL_DATA: u64 = 1;
@@ -76,7 +77,7 @@ impl RichEntry<Vec<u8>> {
     /// A copy of any entry, to which the SDK can add a header that does not count against the application's limits.
     pub(crate) fn copy_of(entry: &impl AsEntry) -> Result<Self, BadEntry> {
         if let Some(rich) = entry.as_rich() {
-            return Ok(rich.map(|bytes| bytes.to_vec()));
+            return rich.validate().map(|()| rich.map(|bytes| bytes.to_vec()));
         }
         let mut copy = Self { data: Some(entry.data().into()), ..Self::default() };
         if let Some(metadata) = entry.metadata() {
@@ -89,15 +90,47 @@ impl RichEntry<Vec<u8>> {
         Ok(copy)
     }
 
-    /// Replaces every header of that name, since the entry may be a copy of one that was read.
-    pub(crate) fn with_header(mut self, name: &str, value: &str) -> Self {
-        self.headers.retain(|(other, _)| other != name.as_bytes());
+    /// Adds one of the SDK's own headers to [a copy](Self::copy_of).
+    pub(crate) fn with_header(mut self, name: &str, value: &str) -> WithOwnHeader {
         self.headers.push((name.into(), Some(value.into())));
-        self
+        WithOwnHeader(self)
+    }
+}
+
+/// An application's entry, and then a header with a reserved name.
+#[derive(Clone, Debug)]
+pub(crate) struct WithOwnHeader(RichEntry<Vec<u8>>);
+
+impl WithOwnHeader {
+    pub fn encode(&self) -> Vec<u8> {
+        self.0.encode()
+    }
+}
+
+impl AsEntry for WithOwnHeader {
+    fn data(&self) -> &[u8] {
+        self.0.data()
+    }
+
+    fn routing_key(&self) -> Option<&[u8]> {
+        self.0.routing_key()
+    }
+
+    fn as_rich(&self) -> Option<RichEntry<&[u8]>> {
+        self.0.as_rich()
+    }
+
+    fn has_own_header(&self) -> bool {
+        true
     }
 }
 
 impl<B: AsRef<[u8]>> RichEntry<B> {
+    #[inline]
+    pub(crate) fn validate(&self) -> Result<(), BadEntry> {
+        self.headers.iter().try_for_each(|(name, _)| check_header_name(name.as_ref()))
+    }
+
     /// The whole payload.
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut payload = Vec::with_capacity(self.encoded_len());

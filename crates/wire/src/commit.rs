@@ -15,6 +15,9 @@ pub const COMMIT_HEADER: &str = "sennit.commit";
 /// and a random id. Updates from before release 0.5 have no `@`.
 pub const UPDATE_HEADER: &str = "sennit.update";
 
+/// How the names of Sennit's own headers begin. Readers and servers act on those, so an application's entry may have none.
+pub const RESERVED_HEADER_PREFIX: &str = "sennit.";
+
 /// The first number of metadata in its second form is this plus its flags.
 pub const SECOND_FORM: u64 = 2048;
 /// The flag that a timestamp follows.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use sennit::json::{EntryJson, SnapshotJson};
-use sennit::{Bookmark, COMMIT_HEADER, Client, Entry, NewEntry, Start, Topic, Until};
+use sennit::{AsEntry, Bookmark, COMMIT_HEADER, Client, Entry, NewEntry, RichEntry, Start, Topic, Until};
 use sennit_sim::{Process, Shape, World};
 use sennit_wire::{Origin, Shard, ShardSet, Wire};
 
@@ -91,7 +91,7 @@ impl Tenant {
         self.run(async move |client| {
             let shard = client.topic(topic).await.unwrap().shard(shard).unwrap();
             for entry in entries {
-                client.session().append(shard, entry).await.ok();
+                client.session().append(shard, Unchecked(entry)).await.ok();
             }
         });
     }
@@ -101,6 +101,25 @@ impl Tenant {
         self.run(async |client| {
             assert_eq!(read(&client, &client.topic("payments").await.unwrap()).await.0.len(), 4)
         });
+    }
+}
+
+/// An entry from a client that does not refuse reserved headers.
+struct Unchecked(NewEntry<Bytes>);
+
+impl AsEntry for Unchecked {
+    fn data(&self) -> &[u8] {
+        &self.0.data
+    }
+
+    fn as_rich(&self) -> Option<RichEntry<&[u8]>> {
+        let headers = self.0.metadata.headers.iter();
+        let headers = Vec::from_iter(headers.map(|(name, value)| (name.as_bytes(), Some(value.as_bytes()))));
+        (!headers.is_empty()).then(|| RichEntry { data: Some(self.data()), headers, ..RichEntry::default() })
+    }
+
+    fn has_own_header(&self) -> bool {
+        true
     }
 }
 

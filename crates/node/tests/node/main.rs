@@ -1,5 +1,6 @@
 //! Real nodes, on real sockets and files, inside the test's process.
 
+mod appends;
 mod client_panics;
 mod cluster_edits;
 mod config;

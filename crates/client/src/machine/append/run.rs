@@ -151,6 +151,7 @@ impl Run {
     pub fn push(&mut self, entry: &impl AsEntry) -> Result<bool, BadEntry> {
         // This spares each of a Kafka producer's records an allocation and a copy.
         if let Some(rich) = entry.as_rich().filter(|_| self.header.shard.topic().is_some()) {
+            rich.validate()?;
             return Ok(self.push_payload(rich.encoded_len(), |out| rich.encode_into(out)));
         }
         let Addressed { payload, .. } = Addressed::new([self.header.shard], entry)?;

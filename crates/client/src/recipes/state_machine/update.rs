@@ -58,7 +58,7 @@ impl Attempts {
 struct UpdateAttempt {
     id: String,
     shards: Vec<TopicKey>,
-    entry: RichEntry<Vec<u8>>,
+    entry: crate::rich_entry::WithOwnHeader,
     conditions: Conditions,
     restores: u64,
     all: Attempts,
