@@ -18,7 +18,6 @@ use tracing::warn;
 use super::roster::{Roster, RosterId};
 use super::state::State;
 use super::stored::{Commit, PartitionName, Record, SUBSCRIBED, Stored, Version};
-use crate::read_ahead::logged_ms;
 use crate::source::Source;
 
 const TAG: &str = "coordinator";
@@ -146,7 +145,7 @@ impl Log {
                 let is_later = |began: Stamp| entry.origin() == began.origin() && entry.stamp > began;
                 progress.is_fenced |= self.began.is_some_and(is_later);
             }
-            Ok(record) if record.is_sound() => self.state().apply_logged(record, logged_ms(entry) as u64),
+            Ok(record) if record.is_sound() => self.state().apply(record),
             _ if entry.data.is_empty() => {}
             _ => warn!(stamp = %entry.stamp, "passing over a malformed record of Kafka groups"),
         }

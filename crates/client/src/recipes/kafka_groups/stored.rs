@@ -21,8 +21,6 @@ const OVERHEAD_BYTES: usize = 128;
 /// No count gets this far by itself.
 const MAX_COUNT: u64 = 1 << 62;
 const BUSY: u64 = u64::MAX;
-/// Release 0.5.0 kept a group that had members busy for 20 to 30 s ahead, and any other for 15 s at most.
-const LEGACY_MEMBERS_MS: u64 = 17_500;
 
 #[derive(Wire)]
 pub enum Record {
@@ -103,11 +101,6 @@ impl Activity {
     /// No other region's client asks for a busy group. It stays so until its home logs that it is idle.
     pub fn is_busy(&self) -> bool {
         self.busy_until_ms == BUSY
-    }
-
-    /// Whether it is release 0.5.0's word, in a record of that time, that the group has members.
-    pub fn has_legacy_members(&self, logged_ms: u64) -> bool {
-        !self.is_busy() && self.busy_until_ms > logged_ms + LEGACY_MEMBERS_MS
     }
 
     pub fn set_busy(&mut self, version: Version) {
