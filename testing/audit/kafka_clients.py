@@ -295,6 +295,8 @@ class Shop:
         for name in (*RAISED[:2], TRIMMED, *NATIVE_GROUPS):
             self.clients[HOME].create_topic(name, 1)
         self.admins[HOME].create_topics([NewTopic("clicks", 2)])["clicks"].result()
+        marked = self.cluster.run("group", "repeats", "roaming", "accept", "--kafka", "--region", HOME)
+        assert marked.returncode == 0, marked.stderr
         self.await_backlogs()
         with ThreadPoolExecutor(80) as pool:
             try:

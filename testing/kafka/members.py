@@ -74,6 +74,15 @@ class Member:
         self.consumer.close()
 
 
+def first_error(bootstrap, topic, group):
+    """The code of the error that a new member gets before any record."""
+    member = Member(bootstrap, topic, group)
+    message = member.consumer.poll(PATIENCE_S)
+    member.close()
+    assert message is not None and message.error(), "it got no error"
+    return message.error().code()
+
+
 def poll_until(is_done, *members):
     deadline = time.monotonic() + PATIENCE_S
     while not is_done():

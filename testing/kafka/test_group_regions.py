@@ -4,11 +4,11 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, Record, java_tool
-from members import Member, committed, describe, new_name, poll_for, poll_until, send
+from members import Member, committed, describe, first_error, new_name, poll_for, poll_until, send
 from wire import Connection, one_topic, text
 
 JOIN_GROUP, SYNC_GROUP = 11, 14
@@ -133,13 +133,46 @@ def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):
     poll_until(lambda: len(first.numbers) == 60, first)
     first.close()
     cluster.run("fault", "heal")
-    second = Member(far, topic, "billing")
+    second = Member(far, topic, "billing", **{"client.id": "_group.billing"})
     poll_until(lambda: second.partitions, second)
     send(far, topic, [90])
     poll_until(lambda: 90 in second.numbers, second)
     second.close()
-    assert set(first.numbers + second.numbers) == set(range(91))
+    assert sorted(first.numbers + second.numbers) == list(range(91))
     assert second.numbers[0] == 60
+
+
+def test_a_moved_group_repeats_nothing_unless_an_operator_accepts_that(own_cluster):
+    """BUG-3080."""
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic()
+    for group, choice in ("marked", "accept"), ("unmarked", "accept"), ("unmarked", "refuse"):
+        cluster.run("group", "repeats", group, choice, "--kafka")
+    groups = ["marked", "unmarked", "forced"]
+    assert [cluster.run("group", "repeats", group, "--kafka") for group in groups] == ["accept", "refuse", "refuse"]
+    members = [Member(east, topic, group) for group in groups]
+    poll_until(lambda: all(member.partitions for member in members), *members)
+    cluster.run("fault", "split", "east", "far")
+    send(far, topic, [10])
+    send(east, topic, range(10))
+    poll_until(lambda: all(len(member.numbers) == 10 for member in members), *members)
+    for member in members:
+        member.close()
+    cluster.run("fault", "heal")
+    assert len(CONFLUENT.consume(far, topic, 11)) == 11
+    poll_until(lambda: all(committed(far, group) for group in groups))
+
+    def consume(group):
+        return [int(record.value) for record in CONFLUENT.consume(far, topic, 11, group=group)]
+
+    # A consumer that assigns itself the partition asks before the group has moved.
+    assert Connection(far).committed("unmarked", topic) == (KafkaError.POLICY_VIOLATION, -1)
+    for group in "unmarked", "forced":
+        assert first_error(far, topic, group) == KafkaError.POLICY_VIOLATION
+    assert "would get 10 committed records again" in (cluster.folder / "far-1/node.log").read_text()
+    assert consume("marked") == [10, *range(10)]
+    cluster.run("group", "move", "forced", "--kafka", "--force", "--region", "far")
+    assert consume("forced") == [10, *range(10)]
 
 
 def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(cluster):

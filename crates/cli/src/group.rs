@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use clap::Subcommand;
+use clap::{Subcommand, ValueEnum};
 use sennit::{GroupMove, GroupStatus, MemberStatus, Stamp, Start};
 use serde_json::json;
 
@@ -45,6 +45,25 @@ pub enum Group {
         #[arg(long, conflicts_with = "every_region")]
         kafka: bool,
     },
+    /// Show or set whether a Kafka group may get committed records again when it moves to another region
+    ///
+    /// That can happen if several regions write a partition. By default its consumers get an error instead
+    Repeats {
+        /// The group need not exist yet
+        name: String,
+        choice: Option<Repeats>,
+        /// It is a group of Kafka clients. Sennit's own groups repeat nothing unless a move is forced
+        #[arg(long, required = true)]
+        kafka: bool,
+    },
+    /// After a loss that may have taken Kafka groups' commits, let partitions with none follow `auto.offset.reset` again
+    ///
+    /// That may skip records, so first set the offsets of each group that had begun
+    ForgetLoss {
+        /// It is for the groups of Kafka clients. Delete one of Sennit's own that has lost its commits
+        #[arg(long, required = true)]
+        kafka: bool,
+    },
     /// Move all of a group's places, back or forward. Live members go on from there. --region must be the group's home
     Reset {
         name: String,
@@ -60,6 +79,12 @@ pub enum Group {
     },
     /// Forget the places of a group that has no live member. The next to join starts it again, at its --from
     Delete { name: String },
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Repeats {
+    Accept,
+    Refuse,
 }
 
 impl Group {
@@ -94,6 +119,18 @@ impl Group {
             }
             Self::Move { name, force: true, .. } => client.move_group(&name, GroupMove::HereByForce).await?,
             Self::Move { name, .. } => client.move_group(&name, GroupMove::Here).await?,
+            Self::Repeats { name, choice: Some(choice), .. } => {
+                sennit_kafka::set_accepts_repeats(&client, &name, choice == Repeats::Accept).await?
+            }
+            Self::Repeats { name, choice: None, .. } => {
+                let are_accepted = sennit_kafka::accepts_repeats(&client, &name).await?;
+                println!("{}", if are_accepted { "accept" } else { "refuse" })
+            }
+            Self::ForgetLoss { .. } => {
+                if !sennit_kafka::forget_losses(&client).await? {
+                    eprintln!("no loss holds Kafka's groups back");
+                }
+            }
             Self::Reset { name, to } => client.reset_group(&name, *to).await?,
             Self::Skip { name, stamp } => {
                 if !client.skip_entry(&name, stamp).await? {

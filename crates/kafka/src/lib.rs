@@ -73,7 +73,7 @@ use self::balance::{Balancer, Loads};
 use self::broker::Broker;
 pub use self::broker::Options;
 use self::connection::{Connection, Thread};
-pub use self::group::move_group;
+pub use self::group::{accepts_repeats, forget_losses, move_group, set_accepts_repeats};
 
 pub const THREAD_NAME: &str = "kafka";
 

@@ -1,4 +1,4 @@
-"""Under $LAST_RELEASE, far's group commits 50 of far's 100 records. Far is then trimmed by east's bookmark, which keeps those 100.
+"""Under $RELEASE_0_5, far's group commits 50 of far's 100 records. Far is then trimmed by east's bookmark, which keeps those 100.
 
 After the upgrade the group must get the other 50, and 10 later ones. With `control` there is no trim.
 """
@@ -19,7 +19,7 @@ def upgrade(cluster):
 
 
 def test():
-    kafka_rig.BINARY = os.environ["LAST_RELEASE"]
+    kafka_rig.BINARY = os.environ["RELEASE_0_5"]
     cluster = Cluster()
     east, far = cluster.kafka(), cluster.kafka("far")
     east.create("orders")

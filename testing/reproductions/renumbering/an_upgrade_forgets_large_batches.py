@@ -1,4 +1,4 @@
-"""After an upgrade from the release at $LAST_RELEASE, the retry of a stored batch of over five runs never succeeds.
+"""After an upgrade from the release at $RELEASE_0_5, the retry of a stored batch of over five runs never succeeds.
 
 With `control`, $SENNIT stores the batch too, so the restart is no upgrade.
 """
@@ -13,7 +13,7 @@ from kafka_wire import Connection, batch
 
 
 def test():
-    kafka_rig.BINARY = BINARY if CONTROL else os.environ["LAST_RELEASE"]
+    kafka_rig.BINARY = BINARY if CONTROL else os.environ["RELEASE_0_5"]
     cluster = Cluster(regions="east", nodes=1, lanes=2)
     kafka, log = cluster.kafka(), f"{cluster.top}/again.log"
     kafka.create("orders")

@@ -1,4 +1,4 @@
-"""Under the release at $LAST_RELEASE, an operator gave `_kafka.groups` the region's retention, so that the bucket keeps no more than that.
+"""Under the release at $RELEASE_0_5, an operator gave `_kafka.groups` the region's retention, so that the bucket keeps no more than that.
 After the upgrade the topic is kept for ever, with no warning, and the bucket deletes nothing.
 
 With `control`, there is no such topic.
@@ -15,7 +15,7 @@ from kafka_rig import BINARY, CONTROL, Cluster, eventually, folder, main, within
 
 
 def test():
-    kafka_rig.BINARY, bucket = os.environ["LAST_RELEASE"], Path(folder())
+    kafka_rig.BINARY, bucket = os.environ["RELEASE_0_5"], Path(folder())
     cluster = Cluster("--bucket", bucket, "--retain-age", "15s", regions="east", nodes=1, lanes=1)
     if not CONTROL:
         kafka = cluster.kafka()

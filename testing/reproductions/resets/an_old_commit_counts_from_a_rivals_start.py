@@ -1,6 +1,6 @@
 """If both sides of a split create a group, the earlier start counts (GROUPS.md, promise 14), through an upgrade too.
 
-Under $LAST_RELEASE, east is cut off. It creates the group from the beginning, and commits one of 20 orders. Far starts a worker from
+Under $RELEASE_0_5, east is cut off. It creates the group from the beginning, and commits one of 20 orders. Far starts a worker from
 `end`. It commits a new order and is killed, while east and central are upgraded to $SENNIT. The links heal, and far is upgraded.
 The group must get the other 19. With `control`, far's worker has no new order to commit.
 """
@@ -12,7 +12,7 @@ from rig import CONTROL, Cluster, main, say
 
 def case(folder):
     regions, flags = dict.fromkeys(("east", "central", "far"), 3), ("--lanes", 2, "--shards", 16)
-    cluster, new = Cluster(folder, regions, flags, program=os.environ["LAST_RELEASE"], relayed=True).deploy(), os.environ["SENNIT"]
+    cluster, new = Cluster(folder, regions, flags, program=os.environ["RELEASE_0_5"], relayed=True).deploy(), os.environ["SENNIT"]
     read = ("read", "--topic", "orders", "--group", "billing", "--region")
     cluster.must("topic", "create", "orders", "--shards", 1)
     cluster.must("append", "--topic", "orders", input="\n".join(f"order-{it}" for it in range(20)))

@@ -1,6 +1,6 @@
 """BUG-3633 still shows wherever no controller has recorded the write-off.
 
-Far is retired and shut down under $LAST_RELEASE. East makes a topic, which settles, and deletes another.
+Far is retired and shut down under $RELEASE_0_5. East makes a topic, which settles, and deletes another.
 Then east is upgraded, which splits it from central until that is upgraded too. The bug: east waits for far's word again.
 With `controller` there is no upgrade. Only east's controller lacks its link to central while far is retired, and a split follows later.
 With `control`, central is upgraded before the split, or the controller keeps its link until then.
@@ -27,7 +27,7 @@ def part_roles(cluster):
 
 def case(folder):
     is_upgrade = "controller" not in sys.argv
-    program = os.environ["LAST_RELEASE"] if is_upgrade else None
+    program = os.environ["RELEASE_0_5"] if is_upgrade else None
     cluster = Cluster(folder, {"east": 3, "central": 1, "far": 1}, relayed=True, program=program).deploy()
     if not is_upgrade:
         cluster.cut(*[(part_roles(cluster), "central")] * (not CONTROL))

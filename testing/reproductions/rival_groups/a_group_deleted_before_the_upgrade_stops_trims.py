@@ -1,6 +1,6 @@
 """A deleted group is forgotten, and holds back no trim behind a snapshot (GROUPS.md, "Steering a group").
 
-$LAST_RELEASE deletes a group. After the upgrade `status` names no group, so the changelog's step has nothing to do. The deletion's
+$RELEASE_0_5 deletes a group. After the upgrade `status` names no group, so the changelog's step has nothing to do. The deletion's
 record then expires. With `control`, the group is deleted after the upgrade instead.
 """
 import os
@@ -12,7 +12,7 @@ from rig import CONTROL, Cluster, main, say
 
 def case(folder):
     flags = ("--lanes", 2, "--shards", 16, "--retain-age", "20s")
-    cluster = Cluster(folder, {"east": 3}, flags, program=os.environ["LAST_RELEASE"]).deploy()
+    cluster = Cluster(folder, {"east": 3}, flags, program=os.environ["RELEASE_0_5"]).deploy()
     cluster.must("topic", "create", "orders", "--shards", 1)
     cluster.must("append", "--topic", "orders", "first")
     cluster.must("read", "--topic", "orders", "--group", "billing")

@@ -1,6 +1,6 @@
 """After an upgrade, stored groups go on from their commits, and each entry counts in exactly one result (GROUPS.md).
 
-A group of $LAST_RELEASE runs in every region. East is upgraded first, by the recipe. Meanwhile central commits 20 orders, and then
+A group of $RELEASE_0_5 runs in every region. East is upgraded first, by the recipe. Meanwhile central commits 20 orders, and then
 far's member stores a plan. After the upgrade, central must not get them again. No node or link fails. With `control`, far has no
 member meanwhile.
 """
@@ -12,7 +12,7 @@ from rig import CONTROL, Cluster, main
 
 def case(folder):
     regions = {"east": 3, "central": 3, "far": 3}
-    cluster = Cluster(folder, regions, ("--lanes", 2, "--shards", 16), program=os.environ["LAST_RELEASE"]).deploy()
+    cluster = Cluster(folder, regions, ("--lanes", 2, "--shards", 16), program=os.environ["RELEASE_0_5"]).deploy()
     programs = dict.fromkeys(regions, cluster.program)
 
     def run(region, *words):

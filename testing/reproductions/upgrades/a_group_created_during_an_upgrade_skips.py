@@ -1,6 +1,6 @@
 """If both sides of a split create a group, the earlier start counts (GROUPS.md, promise 14). Regions of two releases are split.
 
-East is upgraded, and starts a worker from `end`. Far, still on $LAST_RELEASE, takes 20 orders and then starts the same worker.
+East is upgraded, and starts a worker from `end`. Far, still on $RELEASE_0_5, takes 20 orders and then starts the same worker.
 Once far is upgraded too, the group must get those orders. With `control`, both run $SENNIT, and a cut link splits them.
 """
 import os
@@ -10,7 +10,7 @@ from rig import CONTROL, Cluster, main, say
 
 
 def case(folder):
-    first = os.environ["SENNIT" if CONTROL else "LAST_RELEASE"]
+    first = os.environ["SENNIT" if CONTROL else "RELEASE_0_5"]
     cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), program=first, relayed=CONTROL).deploy()
     programs, done = dict.fromkeys(("east", "far"), first), []
 

@@ -1,7 +1,7 @@
 """A writer that asks about each number in turn, and awaits each append, meets no limit of `was_committed` (PROMISES.md).
 
-Under $LAST_RELEASE, such a writer makes 15,000 transfers between two keys each, in a topic that was raised before it began. After the
-upgrade its restart loop must go on. $LAST_RELEASE_PYTHON has that release's SDK. With `control`, $SENNIT runs from the start.
+Under $RELEASE_0_5, such a writer makes 15,000 transfers between two keys each, in a topic that was raised before it began. After the
+upgrade its restart loop must go on. $RELEASE_0_5_PYTHON has that release's SDK. With `control`, $SENNIT runs from the start.
 """
 import os
 import subprocess
@@ -21,7 +21,7 @@ for number in range(1, int(sys.argv[3]) + 1):
 
 
 def case(folder):
-    first = os.environ["SENNIT" if CONTROL else "LAST_RELEASE"]
+    first = os.environ["SENNIT" if CONTROL else "RELEASE_0_5"]
     cluster = Cluster(folder, {"east": 3}, ("--lanes", 1, "--shards", 16), program=first).deploy()
 
     def write(python, through):
@@ -30,7 +30,7 @@ def case(folder):
     cluster.must("topic", "create", "ledger", "--shards", 2)
     cluster.must("topic", "resize", "ledger", "--shards", 4)
     for through in (14_990, 15_000):
-        assert not (error := write(sys.executable if CONTROL else os.environ["LAST_RELEASE_PYTHON"], through)), error
+        assert not (error := write(sys.executable if CONTROL else os.environ["RELEASE_0_5_PYTHON"], through)), error
     cluster.stop(*cluster.nodes())
     cluster.program = os.environ["SENNIT"]
     cluster.start(*cluster.nodes())

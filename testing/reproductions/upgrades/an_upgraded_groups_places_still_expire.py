@@ -1,6 +1,6 @@
 """A group's places are kept for ever if its topic is (GROUPS.md). The changelog says that they no longer expire before its entries.
 
-Under $LAST_RELEASE, a group's topic is made `forever`. The region is upgraded with the places intact, and the group is then idle for
+Under $RELEASE_0_5, a group's topic is made `forever`. The region is upgraded with the places intact, and the group is then idle for
 longer than the region's retention. With `control`, the topic is made `forever` just after the upgrade.
 """
 import os
@@ -11,7 +11,7 @@ from rig import CONTROL, Cluster, main, say
 
 def case(folder):
     flags = ("--lanes", 2, "--shards", 16, "--retain-age", "20s")
-    cluster = Cluster(folder, {"east": 3}, flags, program=os.environ["LAST_RELEASE"]).deploy()
+    cluster = Cluster(folder, {"east": 3}, flags, program=os.environ["RELEASE_0_5"]).deploy()
     work = ("read", "--topic", "orders", "--group", "billing")
     cluster.must("topic", "create", "orders", "--shards", 1)
     cluster.must("append", "--topic", "orders", input="\n".join(map(str, range(20))))

@@ -160,7 +160,7 @@ fn leads(client: &Client, host: &dyn Host, shard: Shard) -> bool {
 }
 
 /// Creates the topic, or adds the shards that it lacks if a client created it under release 0.5.0.
-async fn prepare_topic(client: &Client) -> Result<(), TopicError> {
+pub async fn prepare_topic(client: &Client) -> Result<(), TopicError> {
     // A topic that is kept for ever would stop the bucket from deleting anything.
     let retain = Retain::For(MIN_KAFKA_GROUPS_AGE);
     let topic = match client.describe_topic(TOPIC).await {

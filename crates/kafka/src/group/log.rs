@@ -11,6 +11,7 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
 use sennit::kafka_groups::ShardReader;
+use sennit::kafka_groups::losses::Losses;
 use sennit::{Bookmark, Client, Conditions, Entry, Origin, Session, Shard, Stamp};
 use sennit_wire::{GUARD_LEASE, PerOrigin, Wire};
 use tracing::warn;
@@ -48,6 +49,10 @@ struct Progress {
     /// When the first of that was written, and when it was read.
     oldest: Option<(SystemTime, Instant)>,
     is_fenced: bool,
+    /// How many of the [reader's losses](ShardReader::losses_passed) the state has.
+    losses_noted: u32,
+    /// As of its last snapshot, or of a load that met no loss.
+    losses_at_snapshot: Losses,
 }
 
 impl Log {
@@ -74,6 +79,10 @@ impl Log {
             state: Mutex::default(),
         };
         log.catch_up().await?;
+        if log.progress.lock().losses_noted == 0 {
+            let losses = log.state().losses().clone();
+            log.progress.lock().losses_at_snapshot = losses;
+        }
         Ok(log)
     }
 
@@ -89,10 +98,19 @@ impl Log {
         if self.progress.lock().fresh_at <= Some(called_at) {
             let began_at = Instant::now();
             reader.catch_up(|entry| self.apply(entry)).await?;
+            self.note_losses(reader.losses_passed());
             self.progress.lock().fresh_at = Some(began_at);
         }
         ensure!(!self.is_fenced(), "another broker has become the coordinator");
         Ok(reader.bookmark())
+    }
+
+    fn note_losses(&self, passed: u32) {
+        let mut progress = self.progress.lock();
+        if passed > progress.losses_noted {
+            progress.losses_noted = passed;
+            self.state().note_loss(self.client().origin());
+        }
     }
 
     /// Whether it has read a successor's first record.
@@ -196,7 +214,8 @@ impl Log {
         self.append_leased(read, parts.map(|part| Record::Roster(name.into(), part)).collect()).await
     }
 
-    async fn append_leased(&self, read: &Bookmark, records: Vec<Record>) -> Result<()> {
+    /// Like [`Self::write`], for any records.
+    pub async fn append_leased(&self, read: &Bookmark, records: Vec<Record>) -> Result<()> {
         let conditions = Conditions::new().guard(TAG).unless_changed(read).leased();
         let outcome = self.append(records, conditions).await;
         if outcome.is_err() {
@@ -219,7 +238,11 @@ impl Log {
             written.elapsed().unwrap_or_else(|ahead| ahead.duration()).max(read.elapsed()) > SNAPSHOT_AFTER
         };
         let progress = self.progress.lock();
-        progress.replay_bytes > SNAPSHOT_AFTER_BYTES.max(threshold) || progress.oldest.is_some_and(is_old)
+        // Until the lost records are trimmed, each new reader finds the loss anew, though an operator has forgotten it.
+        let has_news_of_loss = self.began.is_some() && *self.state().losses() != progress.losses_at_snapshot;
+        has_news_of_loss
+            || progress.replay_bytes > SNAPSHOT_AFTER_BYTES.max(threshold)
+            || progress.oldest.is_some_and(is_old)
     }
 
     /// Lets go of the commits of deleted topics. That needs no record, since they [count for nothing](super::offsets::last_commit).
@@ -248,12 +271,14 @@ impl Log {
         let read = self.catch_up().await?;
         let (replaced_bytes, began_at) =
             (self.progress.lock().replay_bytes, (SystemTime::now(), Instant::now()));
+        let losses = self.state().losses().clone();
         let records = self.state().snapshot(self.max_record_bytes());
         self.append(records, Conditions::new().guard(TAG).unless_changed(&read)).await?;
         self.session.trim([self.shard], &read).await.context("cannot trim behind a snapshot")?;
         let mut progress = self.progress.lock();
         progress.replay_bytes -= replaced_bytes;
         progress.oldest = Some(began_at);
+        progress.losses_at_snapshot = losses;
         Ok(())
     }
 

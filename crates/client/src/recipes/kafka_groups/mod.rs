@@ -1,5 +1,6 @@
 //! The log in which brokers keep Kafka's groups, and the places in it at which a trim behind a snapshot must stop.
 
+pub mod losses;
 pub mod overruled;
 pub mod roster;
 pub mod stored;
@@ -9,8 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, MERGED_PREFIX, Wire, difference, union};
 
+use self::losses::Losses;
 use self::stored::{Record, SUBSCRIBED, Stored};
-use crate::machine::{Follow, Passing};
+use crate::machine::{CountEntries, Follow, Passing};
 use crate::offsets::despite_trims;
 use crate::{
     Bookmark, Client, Entry, ReadError, Reader, Session, Shard, SnapshotError, Start, Topic, TopicError,
@@ -26,12 +28,13 @@ pub struct ShardReader {
     shard: Shard,
     reader: Reader,
     has_begun: bool,
+    losses_passed: u32,
 }
 
 impl ShardReader {
     pub async fn open(session: &Session, shard: Shard) -> Result<Self, ReadError> {
         let reader = session.read([shard], Start::Oldest, Until::End).await?;
-        Ok(Self { session: session.clone(), shard, reader, has_begun: false })
+        Ok(Self { session: session.clone(), shard, reader, has_begun: false, losses_passed: 0 })
     }
 
     /// Gives all that was acknowledged before the call and is not lost, or what has replaced it.
@@ -46,9 +49,13 @@ impl ShardReader {
                     let after = self.bookmark();
                     let (entries, reader) =
                         self.session.salvage(self.shard, Some(&after), Passing::FinalLosses).await?;
-                    tracing::warn!(
-                        "Kafka groups go on without any commits that were in lost records: {error}"
-                    );
+                    if !self.is_all_between(&after, &reader.bookmark(), &entries).await? {
+                        tracing::warn!(
+                            shard = self.shard.number(),
+                            "Kafka groups may have lost commits: {error}"
+                        );
+                        self.losses_passed += 1;
+                    }
                     entries.iter().for_each(&mut apply);
                     (self.reader, self.has_begun) = (reader, true);
                     // That passed over trims too.
@@ -72,6 +79,35 @@ impl ShardReader {
         Ok(())
     }
 
+    /// Whether counts show that the lost records, which may be of any of the lane's shards, had no entry of this one.
+    async fn is_all_between(
+        &self,
+        after: &Bookmark,
+        until: &Bookmark,
+        entries: &[Entry],
+    ) -> Result<bool, ReadError> {
+        let mut start = self.session.trimmed(until).await?.lowest_place();
+        start.merge(&after.lowest_place());
+        let count = async |place| {
+            let counted =
+                self.session.client().shared().run(CountEntries::new(vec![(self.shard, place)])).await;
+            match counted.as_deref() {
+                Ok([it]) if it.is_unknown == Default::default() => {
+                    Ok(Some(it.entries.iter().map(|(_, n)| n).sum::<u64>()))
+                }
+                Ok(_) | Err(ReadError::Damaged { .. }) => Ok(None),
+                Err(error) => Err(error.clone()),
+            }
+        };
+        let counts = count(start).await?.zip(count(until.lowest_place()).await?);
+        Ok(counts.is_some_and(|(before, through)| before + entries.len() as u64 == through))
+    }
+
+    /// How often it has gone past lost records that may have held commits.
+    pub fn losses_passed(&self) -> u32 {
+        self.losses_passed
+    }
+
     pub fn bookmark(&self) -> Bookmark {
         self.reader.bookmark()
     }
@@ -79,6 +115,7 @@ impl ShardReader {
 
 impl Client {
     /// Moves the bookmark back to the commits of each Kafka group that is behind it, and returns their names.
+    /// While [lost commits](losses) are in doubt, that is the beginning, under the name of the groups' topic.
     pub(crate) async fn rewind_to_kafka_groups(
         &self,
         bookmark: &mut Bookmark,
@@ -94,7 +131,12 @@ impl Client {
             error => SnapshotError::Group { name: KAFKA_GROUPS_TOPIC.into(), error: error.into() },
         })?;
         let present = self.topics().await?.into_iter().map(|topic| (topic.name().into(), topic)).collect();
-        for (name, group) in shards.into_iter().flatten() {
+        if shards.iter().any(|it| it.may_have_lost_commits) {
+            let nothing = BookmarkPart { shards: wanted.shards.clone(), ..BookmarkPart::default() };
+            bookmark.rewind_to(&Bookmark::new(wanted.cluster, nothing));
+            behind.push(KAFKA_GROUPS_TOPIC.into());
+        }
+        for (name, group) in shards.into_iter().flat_map(|it| it.groups) {
             if name.starts_with(CONSOLE_PREFIX) && !group.activity.is_busy() && !group.has_committed() {
                 continue;
             }
@@ -147,13 +189,21 @@ fn rewind_to_group(place: &mut Bookmark, group: &Stored, present: &BTreeMap<Stri
     }
 }
 
-async fn load(session: &Session, shard: Shard) -> Result<BTreeMap<String, Stored>, ReadError> {
-    let mut groups = BTreeMap::new();
-    let merge = |entry: &Entry| {
-        if let Ok(Record::Group(name, change)) = Record::from_bytes(entry.data.clone()) {
-            groups.entry(name).or_insert_with(|| Stored::new(change.claim)).merge(*change);
+struct Loaded {
+    groups: BTreeMap<String, Stored>,
+    may_have_lost_commits: bool,
+}
+
+async fn load(session: &Session, shard: Shard) -> Result<Loaded, ReadError> {
+    let (mut groups, mut losses) = (BTreeMap::new(), Losses::default());
+    let merge = |entry: &Entry| match Record::from_bytes(entry.data.clone()) {
+        Ok(Record::Group(name, change)) => {
+            groups.entry(name).or_insert_with(|| Stored::new(change.claim)).merge(*change)
         }
+        Ok(Record::Losses(more)) => losses.merge(more),
+        _ => {}
     };
-    ShardReader::open(session, shard).await?.catch_up(merge).await?;
-    Ok(groups)
+    let mut reader = ShardReader::open(session, shard).await?;
+    reader.catch_up(merge).await?;
+    Ok(Loaded { groups, may_have_lost_commits: reader.losses_passed() > 0 || losses.may_affect(None) })
 }

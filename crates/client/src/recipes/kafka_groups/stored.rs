@@ -11,6 +11,7 @@ use crate::{Bookmark, Origin};
 use bytes::Bytes;
 use sennit_wire::{Trailing, Wire};
 
+use super::losses::Losses;
 use super::overruled::Overruled;
 use super::roster::RosterPart;
 
@@ -37,6 +38,11 @@ pub enum Record {
     /// In a snapshot: what is left of the groups that have been forgotten.
     #[wire(tag = 4)]
     Floor { first_term: u64, clock: u64 },
+    /// An operator's word on whether the group of this name may get committed records again when it moves.
+    #[wire(tag = 5)]
+    Repeats { name: String, version: Version, are_accepted: bool },
+    #[wire(tag = 6)]
+    Losses(Losses),
 }
 
 /// A topic's name, and the index of one of its partitions.
@@ -93,6 +99,8 @@ impl Record {
             }
             Self::Roster(_, part) => part.id.1 < MAX_COUNT,
             Self::Floor { first_term, clock } => *first_term.max(clock) < MAX_COUNT,
+            Self::Repeats { version, .. } => version.count < MAX_COUNT,
+            Self::Losses(losses) => losses.clock() < MAX_COUNT,
         }
     }
 }
