@@ -357,6 +357,28 @@ def test_nobody_gives_the_groups_topic_another_count_or_a_shorter_retention(own_
     assert is_refused("set-retention", "30d") and is_refused("set-retention", "default")
 
 
+def test_without_tokens_no_client_takes_records_from_the_groups_topic(own_cluster, capfd):
+    """BUG-4021."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    topic, end = cluster.create_topic(), cluster.folder / "end"
+    commit(cluster.bootstrap(), "billing", topic, {0: 0})
+    cluster.read("_kafka.groups", "--from", "end", "--bookmark", end)
+    with pytest.raises(CalledProcessError):
+        cluster.run("trim", "--topic", "_kafka.groups", "--before", end)
+    assert "only the nodes trim" in capfd.readouterr().err
+    for action, *words in ["delete", "--yes"], ["resize", "--shards", 32], ["set-retention", "1s"]:
+        with pytest.raises(CalledProcessError):
+            cluster.run("topic", action, "_kafka.groups", *words)
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    used = [TopicPartition("_kafka.groups", shard, it.stop) for shard, it in enumerate(cluster.groups_offsets()) if it]
+    for outcome in admin.delete_records(used).values():
+        with pytest.raises(KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
+            outcome.result()
+    cluster.run("fault", "restart", "east-1")
+    cluster.wait_until_healthy()
+    assert used and committed(cluster.bootstrap(), "billing") == {0: 0}
+
+
 def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4", "--tls")
     bootstrap, topic = cluster.bootstrap(), cluster.create_topic()

@@ -443,7 +443,9 @@ pub enum TrimError {
     Bookmark(ContextError),
     #[error("the bookmark is beyond the end of this region's log")]
     BeyondEnd,
-    #[error("the token does not grant trimming these shards")]
+    #[error(
+        "the token does not grant trimming these shards, or one is of _kafka.groups, which only the nodes trim"
+    )]
     Forbidden,
     #[error("lane {0} did not answer in time; try again, or see `sennit status`")]
     Unavailable(Lane),

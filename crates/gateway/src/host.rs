@@ -46,7 +46,7 @@ pub type Fingerprint = [u8; 32];
 /// Who a caller is, and what it may do.
 #[derive(Clone)]
 pub struct Authorization {
-    /// All zeros on a node that asks for no tokens.
+    /// All zeros for a client of a node that asks for no tokens.
     pub fingerprint: Fingerprint,
     pub grants: Grants,
 }

@@ -10,7 +10,7 @@ use sennit_wire::{
     Response, Retain, Selection, Shard, SubscriptionChange, TopicId, batch_entries,
 };
 
-use super::tokens::of_nodes;
+use super::tokens::is_of_nodes;
 
 /// What one token may ask of the server.
 #[derive(Clone, Copy)]
@@ -111,10 +111,9 @@ impl Permissions<'_> {
         }
     }
 
-    /// What no token may trim. Only a node knows which records of Kafka's groups have been written again.
+    /// What no client may trim. Only a node knows which records of Kafka's groups have been written again.
     fn topic_of_nodes(&self) -> Option<TopicId> {
-        let may_be_node = [Principal::UNLIMITED, of_nodes().principal()].contains(&self.0.principal());
-        TopicId::of(sennit_wire::KAFKA_GROUPS_TOPIC).ok().filter(|_| !may_be_node)
+        TopicId::of(sennit_wire::KAFKA_GROUPS_TOPIC).ok().filter(|_| !is_of_nodes(self.0))
     }
 
     /// An age deletes entries, so it needs the grant to trim. A group's own topic is the exception: whoever may append

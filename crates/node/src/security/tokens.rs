@@ -149,6 +149,21 @@ pub fn of_nodes() -> Authorization {
     Authorization { fingerprint: NODES, grants }
 }
 
+/// Where no tokens are required, a node's own client sends this in place of one. That proves nothing, as nothing can there,
+/// but no argument or environment variable can hold it, and gateways pass no token on.
+pub const NODE_MARKER: &str = "\0node";
+
+/// Stands for the region's nodes where no tokens are required. Its principal is that of any client there.
+const MARKED_NODES: Fingerprint = {
+    let mut fingerprint = [0; 32];
+    fingerprint[31] = 1;
+    fingerprint
+};
+
+pub fn is_of_nodes(authorization: &Authorization) -> bool {
+    [NODES, MARKED_NODES].contains(&authorization.fingerprint)
+}
+
 /// The tokens that a running node honours.
 pub struct Tokens {
     path: Option<PathBuf>,
@@ -169,7 +184,8 @@ impl Tokens {
 
     pub fn authenticate(&self, token: Option<&str>) -> Option<Authorization> {
         if !self.are_required() {
-            return Some(Authorization { fingerprint: Fingerprint::default(), grants: Grants::everything() });
+            let fingerprint = if token == Some(NODE_MARKER) { MARKED_NODES } else { Fingerprint::default() };
+            return Some(Authorization { fingerprint, grants: Grants::everything() });
         }
         // Only a token that was issued is decoded.
         let fingerprint = *self.in_force.read().get(&key_of(&hash(token?)))?;

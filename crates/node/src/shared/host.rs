@@ -53,7 +53,8 @@ impl Host for Shared {
     }
 
     fn own_client_options(&self) -> ClientOptions {
-        self.client_options().connector(self.tls.as_ref().map(|tls| tls.connector.clone()))
+        let options = self.client_options().connector(self.tls.as_ref().map(|tls| tls.connector.clone()));
+        if self.requires_tokens() { options } else { options.token(crate::security::tokens::NODE_MARKER) }
     }
 
     fn pool(&self, name: &'static str, capacity: usize) -> Arc<Pool> {
