@@ -25,6 +25,9 @@ def restore(recorder, folder, source, is_complete, has_applications):
     if (done := subprocess.run(command, capture_output=True)).returncode != 0:
         raise Stuck(f"restore from {source}: {done.stderr.decode()}")
     cluster.use_adjacent_ports()
+    for region in REGIONS:
+        with open(cluster.folder / f"{region}-1" / "node.toml", "a") as config:
+            config.write("\n[tuning]\nmin_replicas = 1\n")
     with open(cluster.folder / "nodes.log", "w") as log:
         nodes = [subprocess.Popen([BINARY, "node", "--config", cluster.folder / f"{region}-1" / "node.toml"], stderr=log) for region in REGIONS]
     try:

@@ -51,6 +51,8 @@ class Deployment(Cluster):
         try:
             self.use_adjacent_ports()
             self.configure(self.config)
+            if len(self.hosts) == len(regions):
+                self.configure("[tuning]\nmin_replicas = 1\n")
             if self.dials:
                 self.lay_links()
             for node in self.hosts:

@@ -113,6 +113,8 @@ class Cluster:
         for node in self.nodes(region):
             config = self.dir / node["name"] / "node.toml"
             rest = re.sub(r"(?m)^(\[dial]|(http_listen|kafka_listen|listen|dev_socket|\w+-\d) = .*)\n", "", config.read_text())
+            if len(self.nodes(region)) == 1 and "min_replicas" not in rest:  # the upgrade step for a region of one node
+                rest = (rest if "[tuning]" in rest else f"{rest}\n[tuning]\n").replace("[tuning]", "[tuning]\nmin_replicas = 1")
             if "kafka" in node:
                 rest = f'kafka_listen = "{node["kafka"]}"\n{rest}'
             dial = [f'{it["name"]} = "127.0.0.1:{DEAD_PORT}"\n' for it in self.nodes(OTHER[region])] if apart else []

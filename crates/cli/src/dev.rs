@@ -31,7 +31,7 @@ pub struct Dev {
     /// One to eight names [default: east,central,far]
     #[arg(long, value_delimiter = ',', value_name = "NAMES")]
     regions: Option<Vec<String>>,
-    /// Nodes in each region [default: 4]
+    /// Nodes in each region. With 1, each region keeps a single copy [default: 4]
     #[arg(long)]
     nodes: Option<usize>,
     /// How many shards there are [default: 400]

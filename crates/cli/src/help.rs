@@ -28,7 +28,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     (
         "restore",
         &[
-            "sennit restore --from s3://acme-east/prod --bucket s3://acme-{region}/again east=10.0.1.1 far=10.0.2.1",
+            "sennit restore --from s3://acme-east/prod --bucket s3://acme-{region}/again east=10.0.1.1,10.0.1.2,10.0.1.3",
         ],
     ),
     ("add-node", &["sennit add-node east 10.0.1.4@rack-b --cluster prod/cluster.toml"]),

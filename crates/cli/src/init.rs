@@ -8,7 +8,7 @@ use clap::Args;
 use sennit::status::SettingsStatus;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
 use sennit_node::restore::{RegionPoint, RestoreOptions, Restored, restore};
-use sennit_wire::Cluster;
+use sennit_wire::{Cluster, Region};
 
 use crate::progress::Progress;
 use crate::settings::SettingsFlags;
@@ -147,6 +147,7 @@ fn print_point(restored: &Restored) -> io::Result<()> {
 fn print_next_steps(dir: &Path, cluster: &Cluster) {
     let dir = dir.display();
     eprintln!("Made a cluster in {dir}. Keep authority.key and {ADMIN_TOKEN_FILE} to yourself.\n");
+    cluster.regions.iter().for_each(note_lone_node);
     eprintln!("Copy {CLUSTER_FILE}, authority.pem, tokens.toml and a node's folder to its machine, and run:");
     for (_, node) in cluster.nodes() {
         eprintln!("  sennit node --config {dir}/{}/node.toml    # {}", node.name, node.address);
@@ -156,9 +157,21 @@ fn print_next_steps(dir: &Path, cluster: &Cluster) {
     );
 }
 
+fn note_lone_node(region: &Region) {
+    if let [node] = &region.nodes[..] {
+        eprintln!(
+            "{} has one node, which would keep the only copy of each append. Before {} will start, either add another \
+             with `sennit add-node`, or set `min_replicas = 1` under [tuning] in its node.toml.\n",
+            region.name, node.name
+        );
+    }
+}
+
 impl AddNode {
     pub fn run(self, target: &Target) -> anyhow::Result<()> {
         let node = provision::add_node(&target.file()?, &self.home, &self.site)?;
+        let cluster = Cluster::parse(&sennit::text::read(&target.file()?)?)?;
+        cluster.regions.iter().filter(|region| region.name == self.home).for_each(note_lone_node);
         eprintln!(
             "Copy the new cluster file, authority.pem, tokens.toml and this node's folder to its machine."
         );

@@ -20,6 +20,12 @@ pub enum NodeError {
          listen on loopback, or pass --insecure"
     )]
     Exposed(SocketAddr),
+    #[error(
+        "refusing to start, because {region} would acknowledge appends on fewer disks than `min_replicas`, which is \
+         {min_replicas}; to accept that, set `min_replicas = {nodes}` under [tuning] in node.toml, and raise it once more \
+         nodes have joined"
+    )]
+    TooFewNodes { region: String, nodes: usize, min_replicas: u8 },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
     #[error("cannot open the data folder {path}: {cause}")]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use sennit_gateway::Pool;
 use sennit_protocol::{Config, Input, Server, SigningKey};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, OpenError, Options, Recovered, Store};
-use sennit_wire::BootId;
+use sennit_wire::{BootId, Region};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
@@ -89,6 +89,7 @@ impl Node {
         };
         let (boot_id, (started, now)) = (BootId(u64::from_le_bytes(random())), clock::start());
         let server = Server::new(protocol, boot_id, store, recovered, now).map_err(unusable)?;
+        check_region_size(&cluster.regions[usize::from(origin.0)], server.joined_nodes(), min_replicas)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
         let kafka_listener = kafka_address.map(listen).transpose()?;
 
@@ -164,7 +165,7 @@ impl Node {
             let options = sennit_kafka::Options {
                 creates_topics: shared.dev_socket.is_some(),
                 replicas: nodes.min(replicas.into()),
-                min_replicas: nodes.min(min_replicas.into()),
+                min_replicas: min_replicas.into(),
             };
             for thread in sennit_kafka::threads(shared, listener, options, usual_threads().max(2)) {
                 node.spawn_async(sennit_kafka::THREAD_NAME, None, |_| thread.serve())?;
@@ -239,6 +240,16 @@ impl Drop for Node {
             thread.join().ok();
         }
     }
+}
+
+/// Promise 1 counts on `min_replicas` disks (C3). Once the region is founded, only the nodes that have joined count: the
+/// cluster file may lack some of those, or list others that have never run.
+fn check_region_size(region: &Region, joined: usize, min_replicas: u8) -> Result<(), NodeError> {
+    let nodes = if joined > 0 { joined } else { region.nodes.len() };
+    if nodes < min_replicas.into() {
+        return Err(NodeError::TooFewNodes { region: region.name.clone(), nodes, min_replicas });
+    }
+    Ok(())
 }
 
 fn usual_threads() -> usize {

@@ -37,7 +37,7 @@ pub struct FolderId {
 pub struct Tuning {
     /// How many replicas each lane should have.
     pub replicas: u8,
-    /// With fewer than this many, a lane takes no appends.
+    /// With fewer than this many, a lane takes no appends. A region needs as many nodes to start, so one of a single node must set 1.
     pub min_replicas: u8,
     /// A lane that writes more than this sends each record to one follower, which passes it on. That
     /// halves what its head sends, and adds a hop.

@@ -20,6 +20,9 @@ import traceback
 from io import BytesIO
 from pathlib import Path
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 CONTROL = "control" in sys.argv[1:]
 children, began = [], time.monotonic()
 
@@ -61,6 +64,7 @@ class Cluster:
         limit = self.files and (lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (self.files, self.files)))
         with open(self.dir / f"{name}.log", "ab") as log:
             command = [self.program, "node", "--config", self.dir / name / "node.toml"]
+            accept_one_copy(command[-1])
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, preexec_fn=limit)
         children.append(self.processes[name])
 

@@ -14,6 +14,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 CONTROL = "control" in sys.argv[1:]
 children, began, offsets = [], time.monotonic(), itertools.count()
 
@@ -73,6 +76,7 @@ class Cluster:
             file = self.home / node / "node.toml"
             if self.config not in file.read_text():
                 file.write_text(file.read_text() + "\n" + self.config)
+            accept_one_copy(file)
             with open(self.home / f"{node}.log", "ab") as log:
                 self.processes[node] = subprocess.Popen([os.environ["SENNIT"], "node", "--config", file], stderr=log, stdout=log)
             children.append(self.processes[node])

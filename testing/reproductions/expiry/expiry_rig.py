@@ -15,6 +15,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 CONTROL = "control" in sys.argv[1:]
 children, began = [], time.monotonic()
 
@@ -133,6 +136,7 @@ class Cluster:
             clock = self.has_fake_clocks and wrong_clock(FAKETIME_TIMESTAMP_FILE=str(self.home / f"{node}.clock"), FAKETIME_CACHE_DURATION="1")
             with open(self.home / f"{node}.log", "ab") as log:
                 command = [self.program, "node", "--config", self.home / node / "node.toml"]
+                accept_one_copy(command[-1])
                 self.processes[node] = subprocess.Popen(command, stderr=log, stdout=log, env=os.environ | (clock or {}))
             children.append(self.processes[node])
 

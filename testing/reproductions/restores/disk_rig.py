@@ -13,6 +13,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 CONTROL = "control" in sys.argv[1:]
 children, began, offsets = [], time.monotonic(), itertools.cycle(range(200))
 
@@ -123,6 +126,7 @@ class Cluster:
                 dials = self.dials.get(node.rsplit("-", 1)[0], {})
                 table = "".join(f'{name} = "127.0.0.1:{port}"\n' for name, port in dials.items())
                 file.write_text(file.read_text() + "\n" + self.config + ("\n[dial]\n" + table if table else ""))
+            accept_one_copy(file)
             with open(self.home / f"{node}.log", "ab") as log:
                 self.processes[node] = subprocess.Popen([os.environ["SENNIT"], "node", "--config", file], stderr=log, stdout=log)
             children.append(self.processes[node])

@@ -18,6 +18,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qsl, unquote, urlsplit
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 CONTROL = "control" in sys.argv[1:]
 ENV = {k: v for k, v in os.environ.items() if not k.startswith(("AWS_", "SENNIT_")) and not k.lower().endswith("_proxy")}
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
@@ -162,6 +165,7 @@ class Cluster:
             if self.config not in file.read_text():
                 file.write_text(file.read_text() + "\n" + self.config)
             env = {**ENV, "AWS_ACCESS_KEY_ID": node} if self.has_own_keys else ENV
+            accept_one_copy(file)
             with open(self.home / f"{node}.log", "ab") as log:
                 self.processes[node] = subprocess.Popen([os.environ["SENNIT"], "node", "--config", file], env=env, stderr=log, stdout=log)
             children.append(self.processes[node])

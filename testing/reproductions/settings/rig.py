@@ -17,6 +17,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 CONTROL = "control" in sys.argv[1:]
 children, began = [], time.monotonic()
 
@@ -84,6 +87,7 @@ class Cluster:
         for node in nodes:
             with open(self.log(node), "ab") as log:
                 command = [program or self.program, "node", "--config", self.root / node / "node" / "node.toml"]
+                accept_one_copy(command[-1])
                 self.processes[node] = subprocess.Popen(command, stderr=log, stdout=log)
                 children.append(self.processes[node])
 

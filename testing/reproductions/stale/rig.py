@@ -14,6 +14,9 @@ import urllib.request
 
 import sennit
 
+sys.path.append(os.path.dirname(os.path.dirname(os.path.realpath(__file__))))
+from one_copy import accept_one_copy  # noqa: E402
+
 
 class SetUpFailed(Exception):
     pass
@@ -58,6 +61,7 @@ class Cluster:
         for name in names:
             with open(f"{self.dir}/{name}/log", "a") as log:
                 command = [self.binary, "node", "--config", f"{self.dir}/{name}/node.toml"]
+                accept_one_copy(command[-1])
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def kill(self, *names):

@@ -487,6 +487,8 @@ async fn s3_restores_a_cluster_with_its_topics_groups_and_bookmarks() {
     let restored = restore("new").await;
     assert!(String::from_utf8_lossy(&restored.stdout).contains("through epoch"), "{restored:?}");
 
+    let config = rig.shell.path("new/east-1/node.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap() + "[tuning]\nmin_replicas = 1\n").unwrap();
     let _node = Running::spawn(s3.command(&rig.shell, "node --config new/east-1/node.toml"));
     let token = fs::read_to_string(rig.shell.path("new/admin.token")).unwrap();
     let target = format!("--cluster new/cluster.toml --token {}", token.trim());

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use sennit::{Start, Until};
+use sennit::{Start, Status, Until};
 use sennit_node::provision::{self, Site};
 use sennit_node::{Node, NodeConfig, NodeError};
+use sennit_protocol::Tuning;
 
 use crate::fixture::{Fixture, eventually, patiently};
 
@@ -42,6 +43,49 @@ fn each_mistake_in_a_config_is_named() {
         let complaint = complaint(&fixture, "east-1");
         assert!(complaint.contains(expected), "{text}\n{complaint}");
     }
+}
+
+/// BUG-4120.
+#[test]
+fn a_region_with_fewer_nodes_than_min_replicas_does_not_start() {
+    for (nodes, min_replicas) in [(1, Tuning::default().min_replicas), (2, 3)] {
+        let fixture = Fixture::plain(&[("east", nodes), ("far", 3)]);
+        fixture.configure("east-1", |config| config.tuning = Tuning { min_replicas, ..Tuning::default() });
+        let complaint = complaint(&fixture, "east-1");
+        assert!(complaint.contains(&format!("set `min_replicas = {nodes}` under [tuning]")), "{complaint}");
+    }
+}
+
+/// BUG-4120. A node that is only listed holds no copy.
+#[tokio::test]
+async fn a_region_of_one_node_keeps_its_choice_of_one_copy_until_another_has_joined() {
+    let mut fixture = Fixture::secure(&[("east", 1)]).started();
+    let (admin, two_copies) = (fixture.admin.clone(), |it: &mut NodeConfig| it.tuning = Tuning::default());
+    fixture.client("east", &admin).await.session().append(0, b"kept").await.unwrap();
+    drop(fixture.take("east-1"));
+    let newcomer = fixture.add_node("east");
+    fixture.configure("east-1", two_copies);
+    assert!(complaint(&fixture, "east-1").contains("set `min_replicas = 1`"));
+
+    let names = ["east-1", &newcomer.name];
+    for name in names {
+        fixture.configure(name, |it| it.tuning = Tuning { min_replicas: 1, ..Tuning::default() });
+        fixture.start(name);
+    }
+    let client = fixture.client("east", &admin).await;
+    let has_two_copies = |status: &Status| status.lanes.iter().all(|lane| lane.replicas.len() == 2);
+    eventually(async || {
+        let status = Status::gather(std::slice::from_ref(&client)).await;
+        status.healthy && has_two_copies(&status)
+    })
+    .await;
+    for name in names {
+        drop(fixture.take(name));
+        fixture.configure(name, two_copies);
+        fixture.start(name);
+    }
+    let mut reader = client.session().read([0], Start::Beginning, Until::End).await.unwrap();
+    assert_eq!(patiently(reader.next()).await.unwrap().unwrap().data, "kept");
 }
 
 #[test]

@@ -300,6 +300,12 @@ impl Server {
         self.ctx.peer_version()
     }
 
+    /// How many nodes have joined the region, the forgotten included, as far as this one has heard. Until the region is
+    /// founded, there are none.
+    pub fn joined_nodes(&self) -> usize {
+        self.ctx.map.nodes.len()
+    }
+
     /// The bucket on which to run each [`Output::Bucket`](crate::Output::Bucket).
     pub fn bucket_url(&self) -> Option<String> {
         self.ctx.store.settings().bucket_in(&self.ctx.region_name(self.ctx.setup.origin))

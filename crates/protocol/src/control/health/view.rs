@@ -118,7 +118,8 @@ impl ClusterView<'_> {
     }
 }
 
-/// The fewest members that a generation may have. A region of one node has nothing to copy to.
+/// The fewest members that a generation may have. Only the simulator has regions that are smaller than `min_replicas`,
+/// since a real node does not start in one.
 ///
 /// Forgotten nodes count, so that forgetting one never lets a lane acknowledge on fewer disks than before.
 pub(crate) fn min_members(tuning: &Tuning, map: &ClusterMap) -> usize {
