@@ -1,12 +1,6 @@
 # BUG-3057: a batch that librdkafka had renumbered was stored twice
 
-2027-01-09. Severity: high. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** With `socket.max.fails` other than 1, librdkafka's idempotent producer can have a record stored twice. Its request must time out though the broker answered within 3 s, just as another of its records is refused for good.
-
-**How to avoid it.** Leave `socket.max.fails` at its default.
+2027-01-09. Severity: high. Status: fixed.
 
 **How it showed.** An independent test killed nodes under an idempotent producer with librdkafka's default partitioner. Its records for a topic without keys were stored twice. [BUG-2606](bug-2606-a-batch-behind-a-refused-one-caused-duplicates.md) had left this open.
 
@@ -24,8 +18,11 @@ A batch of over 2 MiB could also be renumbered from its middle. A broker now sho
 
 **A third fix.** A refusal no longer vouches for an answer that the broker took 3 s to give, until five more batches have been acknowledged. To close the connection in place of that answer would do the same, but would make producers without idempotence repeat their records.
 
-**The cost.** A producer stops where it would have stored a duplicate. Since the third fix, one that did receive a slow answer [stops too](bug-3201-a-resent-record-stopped-its-producer.md), if a refusal and an equal record follow. An independent test showed that with default timeouts and one answer that took 4 s. The first batch of a later epoch is sent to its lane twice, beyond its first MiB. An epoch's first refusal takes a key and a round trip, and the next epoch a round trip on each connection.
+**The last fix, on 2027-01-10.** A refusal vouches for no answer. The exception is deleted, with the flags that carried it between brokers and the count of slow answers. An answer counts as received only if the client persists, as Java's does.
+Real librdkafka had shown what the third fix left. With `socket.max.fails=3`, a proxy delayed one answer past its timeout, another record was refused as too large, and the first was stored twice.
 
-**Why the rest is left.** On the wire it equals BUG-3201: a record, its answer, a refusal, and the same record under a new epoch. Nothing tells a broker whether librdkafka took that answer. So it must either store both or stop both, and the second would stop producers with default settings and no fault.
+**A wrong guess.** We had kept the exception because it spared producers with default settings. But on the wire its two cases are the same: a record, its answer, a refusal, and the same record under a new epoch. Nothing tells a broker whether librdkafka took that answer, so it must store both or stop both. A producer that stops is better than one that doubles a record in silence. **Do not add the exception again.**
 
-**Tests.** `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, `test_an_answer_that_the_broker_was_slow_to_give_does_not_count_beside_a_refusal`, and the four in `test_producers.py` that name a later epoch. `test_an_answer_that_came_too_late_does_not_count_beside_a_refusal` shows what is left.
+**The cost.** [BUG-3201](bug-3201-a-resent-record-stopped-its-producer.md) is wider: any final refusal can now stop librdkafka if an equal record follows. A producer whose answer really was lost stops too, where Kafka would go on with a duplicate. The first batch of a later epoch is sent to its lane twice, beyond its first MiB.
+
+**Tests.** `test_an_answer_that_came_too_late_does_not_count_beside_a_refusal` failed before the last fix, as did `renumbering/a_late_answer_and_a_refusal_double_a_record.py`. The others are `test_librdkafka_is_stopped_before_it_repeats_an_unanswered_batch`, `test_an_answer_that_the_broker_was_slow_to_give_does_not_count_beside_a_refusal`, and the four in `test_producers.py` that name a later epoch.

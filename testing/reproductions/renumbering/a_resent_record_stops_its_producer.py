@@ -3,8 +3,10 @@
 A producer sends a record with its own timestamp, which is acknowledged. A record for another topic is refused as too large,
 so the client takes a new epoch. It then sends the first record again on purpose, and ten others. No answer is lost.
 
-With `control`, the second copy's timestamp is a millisecond later.
+With `control`, the second copy's timestamp is a millisecond later. With `java`, only Java's client is judged.
 """
+
+import sys
 
 from confluent_kafka import KafkaException
 from kafka_rig import CONTROL, Cluster, Program, java_program, main, values_of, within
@@ -51,7 +53,7 @@ def test():
     print("Java has finished:", bool(within(12, lambda: java.all("done"))))
     stored = {topic: len(values_of(kafka, topic)) for topic in ("java", "librdkafka")}
     print("stored, of 12:", stored)
-    return set(stored.values()) != {12}
+    return stored["java"] != 12 if "java" in sys.argv else set(stored.values()) != {12}
 
 
 main(test)
