@@ -8,7 +8,7 @@ import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
 
-from clients import CONFLUENT, PATIENCE_S, java_tool
+from clients import CONFLUENT, PATIENCE_S, Record, java_tool
 from conftest import BINARY
 from members import ask_coordinator, committed, new_name, poll_until, send
 from wire import METADATA, Connection, batch, text
@@ -52,6 +52,18 @@ def test_deleting_records_keeps_the_offsets_of_the_rest(cluster, admin, topic):
     with pytest.raises(KafkaException, match="OFFSET_OUT_OF_RANGE"):
         outcome(admin.delete_records([TopicPartition(topic, 0, 11)]))
     assert [record.offset for record in CONFLUENT.consume(cluster.bootstrap(), topic, 3)] == [7, 8, 9]
+
+
+@pytest.mark.parametrize(("policy", "left"), [("compact", 10), ("compact,delete", 3)])
+def test_records_are_deleted_only_if_the_topics_policy_has_delete(cluster, admin, policy, left):
+    """BUG-4041."""
+    topic = new_name()
+    outcome(admin.create_topics([NewTopic(topic, 1, config={"cleanup.policy": policy})]))
+    places = CONFLUENT.produce(cluster.bootstrap(), topic, [Record(b"v", b"key-%d" % n) for n in range(10)])
+    [purge] = admin.delete_records([TopicPartition(topic, *places[7])]).values()
+    error = purge.exception() and purge.exception().args[0].code()
+    assert error == (KafkaError.POLICY_VIOLATION if policy == "compact" else None)
+    assert len(CONFLUENT.consume(cluster.bootstrap(), topic, left)) == left
 
 
 def test_no_task_panics_when_a_tailed_topic_is_deleted(own_cluster):

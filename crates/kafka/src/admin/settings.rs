@@ -91,7 +91,7 @@ pub fn defaults() -> impl Iterator<Item = (&'static str, &'static str)> {
     FIXED.iter().map(|&(name, value, _)| (name, value)).chain([(POLICY, "delete")])
 }
 
-fn is_only_compacted(configs: &Configs) -> bool {
+pub fn is_only_compacted(configs: &Configs) -> bool {
     configs.get(POLICY).is_some_and(|policy| !policy.contains("delete"))
 }
 
