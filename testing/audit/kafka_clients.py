@@ -77,6 +77,11 @@ def replay(cluster: Cluster) -> Logs:
         return dict(zip(partitions, pool.map(read, partitions), strict=True))
 
 
+def fetched_ms(entry: sennit.Entry) -> int:
+    """The timestamp that a fetch gives it."""
+    return round(entry.time.timestamp() * 1000) if entry.timestamp_ms is None else entry.timestamp_ms
+
+
 def some(what: str, posts: set[Post]) -> Iterator[str]:
     if posts:
         yield f"{len(posts)} records were {what}, such as {min(posts)}"
@@ -338,7 +343,7 @@ class Shop:
             if wrong := told.items() - enumerate(parse(entry.data) for entry in log):
                 yield f"{len(wrong)} offsets of {partition} differ from its replay, such as {min(wrong)}"
         for partition, time_ms, offset in self.offsets_for_times:
-            if any(round(entry.time.timestamp() * 1000) >= time_ms for entry in logs[partition][:offset]):
+            if any(fetched_ms(entry) >= time_ms for entry in logs[partition][:offset]):
                 yield f"offset {offset} of {partition} skips a record of time {time_ms} or later"
 
     def judge_logs(self, logs: Logs) -> Iterator[str]:

@@ -19,7 +19,6 @@ RECREATED = "In Kafka, a topic that takes a deleted one's name begins at offset 
 DIFFERENCES = {
     "test_a_retry_is_known_whichever_broker_it_reaches": "In Kafka, only a partition's leader takes its records.",
     "test_every_broker_gives_a_groups_last_commit": "In Kafka, only the group's coordinator does.",
-    "test_a_time_finds_the_first_record_that_was_logged_since": "Kafka searches the producers' timestamps.",
     "test_partitions_take_turns_when_an_answer_has_room_for_only_one": "Kafka sends each producer's batch whole.",
     "test_records_that_were_read_ahead_are_not_sent_once_they_are_trimmed": "Kafka sends each producer's batch whole.",
     "test_keys_go_where_native_clients_put_them_or_are_refused[sarama]": KEYS,

@@ -46,7 +46,7 @@ def test_an_effect_follows_a_cause_that_was_only_delivered_through_a_split_and_a
         assert [it.value for it in consumed] == expected
 
 
-def test_a_merged_topic_has_an_atomic_entry_once_for_each_shard_and_names_its_source(cluster):
+def test_a_merged_topic_has_an_atomic_entry_once_for_each_topic_and_names_its_source(cluster):
     one, other = cluster.create_settled_topic(), cluster.create_settled_topic()
     merged, broker = f"_merged.{one}__{other}", Connection(cluster.brokers()["east-1"])
     cluster.run("append", "--topic", f"{one},{other}", "both")

@@ -87,13 +87,21 @@ def test_an_isolated_broker_turns_its_clients_away(own_cluster):
     assert asker.is_closed_unanswered()
 
 
-def test_a_time_finds_the_first_record_that_was_logged_since(cluster, topic):
+def test_a_time_finds_its_record_in_copied_history(cluster, topic):
+    """BUG-4042."""
+    broker, first_ms, hour_ms = Connection(cluster.brokers()["east-1"]), 1_700_000_000_000, 3_600_000
+    offsets = [broker.produce(topic, batch([b"old"] * 2, timestamp=first_ms + it * hour_ms))[1] for it in range(6)]
+    found = [broker.list_offsets(topic, first_ms + it * hour_ms - 1) for it in range(7)]
+    assert found == [[(0, offset)] for offset in [*offsets, -1]]
+
+
+def test_a_time_finds_the_first_native_entry_that_was_logged_since(cluster, topic):
     broker = Connection(cluster.brokers()["east-1"])
-    broker.produce(topic, batch([b"before"] * 3))
+    cluster.run("append", "--topic", topic, stdin="before\n" * 3)
     time.sleep(0.1)
     between = int(time.time() * 1000)
     time.sleep(0.1)
-    broker.produce(topic, batch([b"after"]))
+    cluster.run("append", "--topic", topic, "after")
     found = [broker.list_offsets(topic, when) for when in [0, between, between + 3_600_000, 2**63 - 1]]
     assert found == [[(0, 0)], [(0, 3)], [(0, -1)], [(0, -1)]]
 

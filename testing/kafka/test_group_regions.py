@@ -83,7 +83,7 @@ def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_ent
     east, far, topic, group = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(2), new_name()
     send(east, topic, range(10), 2)
     cluster.run("append", "--shard", f"{topic}/0-1", "10")
-    assert len(CONFLUENT.consume(east, f"_merged.{topic}", 12, group=group)) == 12
+    assert len(CONFLUENT.consume(east, f"_merged.{topic}", 11, group=group)) == 11
     poll_until(lambda: committed(far, group) == {0: 12})
     consumer = Consumer({"bootstrap.servers": east, "group.id": group})
     consumer.commit(offsets=[TopicPartition(f"_merged.{topic}", 0, 11)], asynchronous=False)

@@ -138,6 +138,13 @@ impl Client {
         }
     }
 
+    /// Like [`Self::topic`], but it never gives another topic that has taken the name, and may give a deleted one.
+    #[doc(hidden)]
+    pub async fn topic_with_id(&self, id: TopicId) -> Result<Topic, TopicError> {
+        let found = self.shared().run(FindTopics::one(id)).await?.pop();
+        found.ok_or_else(|| TopicError::Unknown(self.shard_name(id.shard(0))))
+    }
+
     /// The client's own lookup of a topic. None if another has taken its name.
     pub(crate) async fn same_topic(&self, name: &str, id: TopicId) -> Result<Option<Topic>, TopicError> {
         let is_same = |topic: &Topic| topic.id() == id;

@@ -102,7 +102,7 @@ impl<'a> Batch<'a> {
         &self,
         mut body: &[u8],
         max_record_bytes: usize,
-        mut visit: impl FnMut(&Record) -> Result<(), Failure>,
+        mut visit: impl FnMut(&mut Record) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         for _ in 0..self.count {
             let encoded =
@@ -113,9 +113,9 @@ impl<'a> Batch<'a> {
                 );
                 return Err(Failure::new(ResponseError::MessageTooLarge, reason));
             }
-            let record = parse_record(encoded, self.base_timestamp_ms)
+            let mut record = parse_record(encoded, self.base_timestamp_ms)
                 .ok_or_else(|| invalid("a record is malformed"))?;
-            visit(&record)?;
+            visit(&mut record)?;
         }
         if body.is_empty() { Ok(()) } else { Err(invalid("it has more records than it says")) }
     }
@@ -163,6 +163,10 @@ impl BatchWriter {
 
     pub fn is_empty(&self) -> bool {
         self.offsets == 0
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.count > 0
     }
 
     pub fn next_offset(&self) -> u64 {
@@ -312,8 +316,8 @@ mod tests {
     fn records_are_read_as_they_were_written() {
         let (whole, mut expected) = (written(&awkward()), awkward().into_iter());
         let batch = Batch::parse(&whole).unwrap();
-        let compare = |record: &Record| {
-            assert_eq!(Some(record), expected.next().as_ref());
+        let compare = |record: &mut Record| {
+            assert_eq!(Some(&*record), expected.next().as_ref());
             Ok(())
         };
         batch.visit_records(batch.compressed, 400, compare).unwrap();

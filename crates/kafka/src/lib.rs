@@ -15,6 +15,7 @@
 //! | `broker` | What do all connections share, and who is calling? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
 //! | `offset_map` | Which of Kafka's offsets stands for one of the log's? |
+//! | `atomic` | Which copy of an atomic entry is primary, and how is each marked? |
 //! | `in_flight` | Is a producer held back by its own limit? |
 //! | `produce` | How does a batch become entries? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
@@ -29,6 +30,7 @@
 
 mod admin;
 mod api;
+mod atomic;
 mod balance;
 mod batch;
 mod bounds;

@@ -1,4 +1,4 @@
-//! Finds a partition's first record that was logged, or dated by its producer, at some time or later.
+//! Finds a partition's first record whose timestamp, as a fetch gives it, is some time or later.
 //!
 //! Any record can have any timestamp, and the store indexes none. So a broker reads a partition when it is first asked,
 //! as far as the answer, and keeps the latest time of each **stretch** of records. Later searches read only a stretch
@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use sennit::{Entry, ReadError, Reader, Session, Shard, Stamp, Until};
 
-use crate::read_ahead::{Numbering, logged_ms, read_from, timestamp_ms};
+use crate::atomic::empty_offsets_before;
+use crate::read_ahead::{Numbering, read_from, timestamp_ms};
 use crate::source::Source;
 
 const STRETCH_BYTES: usize = 2 << 20;
@@ -82,7 +83,7 @@ impl TimeIndexes {
             (self.index_of(source), Search { session, source, ms, records_read: &self.records_read });
         match search.run(&mut *index.lock().await).await? {
             Some(Numbered { damage: Some(error), .. }) => Err(error),
-            found => Ok(found),
+            found => Ok(found.map(|it| it.without_empty_offsets(source))),
         }
     }
 
@@ -95,6 +96,14 @@ impl TimeIndexes {
     }
 }
 
+impl Numbered {
+    fn without_empty_offsets(mut self, source: &Source) -> Self {
+        let start = self.offsets.start + empty_offsets_before(source, &self.entry);
+        self.offsets.start = start.min(self.offsets.end - 1);
+        self
+    }
+}
+
 impl Index {
     fn add(&mut self, Numbered { offsets, entry, .. }: &Numbered, first: u64) {
         if self.stretches.back().is_none_or(|last| last.bytes >= STRETCH_BYTES) {
@@ -104,7 +113,7 @@ impl Index {
         }
         let stretch = self.stretches.back_mut().expect("there is one");
         stretch.offsets.end = offsets.end;
-        stretch.latest_ms = stretch.latest_ms.max(latest_ms(entry));
+        stretch.latest_ms = stretch.latest_ms.max(timestamp_ms(entry));
         stretch.bytes += ENTRY_OVERHEAD_BYTES + entry.bytes();
         self.last = Some((offsets.start, entry.stamp));
     }
@@ -154,7 +163,7 @@ impl Search<'_> {
         {
             record.offsets.start = record.offsets.start.max(offsets.start);
             visit(&record);
-            if latest_ms(&record.entry) >= self.ms {
+            if timestamp_ms(&record.entry) >= self.ms {
                 return Ok(Some(record));
             }
             tokio::task::consume_budget().await;
@@ -202,8 +211,4 @@ impl Search<'_> {
         self.records_read.fetch_add(1, Ordering::Relaxed);
         Ok(Some(Numbered { offsets: start..scan.offset, entry, damage: scan.damage.take() }))
     }
-}
-
-fn latest_ms(entry: &Entry) -> i64 {
-    timestamp_ms(entry).max(logged_ms(entry))
 }

@@ -201,6 +201,9 @@ pub struct TopicListing {
     pub first_shards: u32,
     /// The count by which this region placed keys before any [`Raise`]. Zero stands for the count of shards.
     pub key_modulus: u32,
+    /// The same for each origin, once the topic has had several counts.
+    #[wire(since = 8)]
+    pub key_moduli: BTreeMap<Origin, u32>,
     /// The region's [newest fence](crate::StreamState::fence).
     pub fence: Epoch,
     /// The fence at which it took a deleted topic's name in this region. Zero if it did not, or before a restore.

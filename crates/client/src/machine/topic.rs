@@ -160,6 +160,18 @@ impl Topic {
         }
     }
 
+    /// The shard that a key had in the region which appended this stamp, at that time. The lookup must be later than that.
+    #[doc(hidden)]
+    pub fn shard_of_key_at(&self, key: &[u8], stamp: Stamp) -> Shard {
+        let raises = || self.listing.definition.raises_in(stamp.origin());
+        // A region that was added after a raise has only the raised count for the others.
+        let is_first = |count: &u32| raises().all(|raise| *count < raise.modulus);
+        let first = || self.listing.key_moduli.get(&stamp.origin()).copied().filter(is_first);
+        let raised = raises().rfind(|raise| raise.epoch <= stamp.epoch()).map(|raise| raise.modulus);
+        let modulus = raised.or_else(first).unwrap_or(self.key_stride());
+        self.id.shard_for(key, self.key_hash(), modulus.max(1))
+    }
+
     /// Whether [it can be resized](crate::Client::resize_topic) to so many shards.
     pub fn check_resize(&self, shards: u32) -> Result<(), TopicError> {
         Ok(self.listing.definition.raised_to(shards).map(drop)?)

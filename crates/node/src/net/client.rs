@@ -434,6 +434,7 @@ mod tests {
             settled_among: 16,
             first_shards: 1,
             key_modulus: 0,
+            key_moduli: Default::default(),
             fence: Default::default(),
             recreated_in: Default::default(),
         };

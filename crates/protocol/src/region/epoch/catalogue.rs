@@ -305,6 +305,7 @@ impl Catalogue {
             fence,
             recreated_in: topic.recreated_in,
             key_modulus: topic.key_moduli.get(&ctx.setup.origin).copied().unwrap_or(0),
+            key_moduli: topic.key_moduli.clone(),
             settled_among: if is_settled(ctx, topic) { regions(&ctx.setup.cluster) } else { 0 },
         };
         let topics = if limit == 1 {
