@@ -1,16 +1,16 @@
 # BUG-3782: Kafka consumers skip new records after an overrule
 
-2027-01-09. Severity: critical. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** After an overrule, a consumer of a merged topic that keeps its own offsets can skip new records. That takes a raise which gave its topics their first partition on that lane, after the last record that the lane kept.
-
-**How to avoid it.** Consume merged topics in a group, or move the consumer back after an overrule.
+2027-01-09. Severity: critical. Status: **fixed**.
 
 **How it showed.** In an independent test of overrules, a lane lost 50 records that a group had committed. The group then skipped 50 of 100 new ones, with no error. So did a consumer that assigned itself the partition.
 
 **Cause.** The lane gave its lost records' offsets to new ones, and a fetch names only an offset.
+
+**Fix.** An overrule begins a new numbering of offsets, and an older offset is refused with `POLICY_VIOLATION`. A group is carried over by its bookmark. [Journal 600](600-numberings-of-offsets.md) has the design.
+
+**Tests.** `an_overrule_gives_no_offset_to_a_second_entry` in the simulator, and the scripts in `restores/` that `list.txt` names. `a_raised_merged_topic_skips_after_an_overrule.py --late` failed on 0.6.0. Three of those scripts demanded that an old offset be served, and now demand or accept the refusal.
+
+## The hole of 0.6.0, which this replaces
 
 **Fix for groups.** A commit from before an overrule of its lane is answered by its bookmark, as another region's is. An overrule also dismisses the members of every group in the region, which begin again from their commits. Each roster records the overrules that its members joined after.
 
@@ -30,6 +30,4 @@ If the lane lost everything, consumers that keep their own offsets repeat what i
 
 A second independent test found that such a group still skipped records if a trim had followed its commit, since the failed lookup fell back on the old offset. It now gets the oldest offset at most, so it is not told of the trim, as in BUG-3903. See `restores/a_restore_makes_a_group_skip_after_an_overrule_and_a_trim.py`.
 
-**Why the rest is left.** A merged topic has a hole only if one of its partitions was on the lane at that place. The first try went by the present partitions, and a raise onto a lane that had been overruled then changed the offsets of its records. A lane that has lost its records cannot tell a raise among those from one after the overrule.
-
-**Tests.** `a_gateway_learns_the_offset_from_which_a_lane_went_on`, and in `restores/`: `a_kafka_group_skips_new_records_after_an_overrule.py`, `a_running_kafka_consumer_skips_after_an_overrule.py`, and `an_overrule_gives_kafkas_offsets_to_other_records.py`, which failed without the holes. So did `a_restore_makes_a_group_skip_after_an_overrule.py` without its fix. With `--late`, `a_raised_merged_topic_skips_after_an_overrule.py` is expected to fail.
+**What it could not mend.** A merged topic has a hole only if one of its partitions was on the lane at that place. The first try went by the present partitions, and a raise onto a lane that had been overruled then changed the offsets of its records. A lane that has lost its records cannot tell a raise among those from one after the overrule.

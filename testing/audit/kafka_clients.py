@@ -92,6 +92,10 @@ def early_payments(posts: Iterable[Post]) -> set[Post]:
     return {post for post, place in places.items() if places.get(post._replace(topic="orders"), len(places)) > place}
 
 
+def first_offset(region: str) -> int:
+    return list(REGIONS).index(region) << 39
+
+
 class Shop:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.cluster, self.random = cluster, Random(seed)
@@ -99,7 +103,7 @@ class Shop:
         self.admins: dict[str, Any] = {region: AdminClient(settings(cluster, region)) for region in (HOME, OTHER)}
         self.stop, self.give_up = threading.Event(), threading.Event()
         self.acknowledged: set[Post] = set()
-        # What any client was told is at each offset, and the end that those answers imply.
+        # What any client was told is at each offset, and the end that those answers imply. Both count from the region's first.
         self.told: defaultdict[Partition, dict[int, Post]] = defaultdict(dict)
         self.ends: Counter[Partition] = Counter()
         self.consumed: dict[str, set[Post]] = {group: set() for group in ("settled", *ROAMING_GROUPS)}
@@ -120,6 +124,7 @@ class Shop:
     def note(self, region: str, record: Any) -> tuple[Partition, int, Post]:
         partition, offset, post = Partition(region, record.topic(), record.partition()), record.offset(), parse(record.value())
         if offset is not None and offset >= 0:
+            offset -= first_offset(region)
             if (known := self.told[partition].setdefault(offset, post)) != post:
                 self.complaints.append(f"offset {offset} of {partition} was both {known} and {post}")
             self.ends[partition] = max(self.ends[partition], offset + 1)
@@ -157,7 +162,7 @@ class Shop:
                 if time.monotonic() > looked + 2:
                     with self.attempt("lookups"):
                         for number in consumer.list_topics(topic, 2).topics[topic].partitions.keys() - due.keys():
-                            consumer.incremental_assign([TopicPartition(topic, number, due.setdefault(number, 0))])
+                            consumer.incremental_assign([TopicPartition(topic, number, first_offset(region) + due.setdefault(number, 0))])
                     looked = time.monotonic()
                 for partition, offset, post in self.poll(consumer, region):
                     assert offset == due[partition.number], f"{partition} gave offset {offset} for {due[partition.number]}"
@@ -168,7 +173,7 @@ class Shop:
 
     def browse(self, random: Random, region: str) -> None:
         """Asks for ends and for the offsets of times, and reads from old offsets."""
-        began_ms = int(time.time() * 1000)
+        began_ms, first = int(time.time() * 1000), first_offset(region)
         with new_consumer(self.cluster, region) as consumer:
             while not self.stop.wait(0.1):
                 if not (known := [each for each in list(self.ends.items()) if each[0].region == region and each[0].topic != TRIMMED]):
@@ -176,13 +181,13 @@ class Shop:
                 (partition, end), time_ms = random.choice(known), random.randint(began_ms, int(time.time() * 1000))
                 with self.attempt("seeks"):
                     low, high = consumer.get_watermark_offsets(TopicPartition(*partition[1:]), 3)
-                    if low != 0 or high < end:
+                    if low != first or high < first + end:
                         self.complaints.append(f"{partition} was said to span {low} to {high}, after offset {end - 1} was given")
                     [found] = consumer.offsets_for_times([TopicPartition(*partition[1:], time_ms)], 3)
                     if not found.error:
-                        self.offsets_for_times.append((partition, time_ms, found.offset if found.offset >= 0 else end))
+                        self.offsets_for_times.append((partition, time_ms, found.offset - first if found.offset >= 0 else end))
                     start = random.randrange(end)
-                    consumer.assign([TopicPartition(*partition[1:], start)])
+                    consumer.assign([TopicPartition(*partition[1:], first + start)])
                     offsets = [offset for _ in range(8) for _, offset, _ in self.poll(consumer, region)]
                     assert offsets == list(range(start, start + len(offsets))), f"{partition} from {start} gave {offsets[:5]}"
 
@@ -379,13 +384,15 @@ class Shop:
                     yield f"in {region}, the {group} group ends with a lag of {status['lag_entries']}"
 
     def judge_a_restore(self, old: Outages, logs: Logs) -> Iterator[str]:
-        """A cluster from HOME's bucket must have the same entries, offsets and commits."""
+        """A cluster from HOME's bucket must have the same entries, and the same offsets and commits in a higher numbering."""
         def answers(cluster: Cluster) -> dict[str, object]:
             partitions = [TopicPartition(*partition[1:]) for partition in logs if partition.region == HOME]
             client = sennit.connect(cluster.file, region=HOME, token=cluster.token)
             with new_consumer(cluster, HOME, "settled") as consumer:
-                return {"ends": [consumer.get_watermark_offsets(each, 30) for each in partitions],
-                        "commits": [each.offset for each in consumer.committed(partitions, 30)],
+                first, _ = consumer.get_watermark_offsets(TopicPartition("orders", 0), 30)
+                assert (first == 0) == (cluster is old), f"offsets begin at {first}"
+                return {"ends": [[it - first for it in consumer.get_watermark_offsets(each, 30)] for each in partitions],
+                        "commits": [each.offset - first if each.offset >= 0 else None for each in consumer.committed(partitions, 30)],
                         "lags": [client.describe_group(group).lag_entries for group in NATIVE_GROUPS],
                         "topics": [(topic.name, topic.shards) for topic in client.topics()]}
 

@@ -3,6 +3,8 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from wire import FAR
+
 
 class Event(NamedTuple):
     """A member was `assigned` a partition, `got` a record, or heard that it had `committed` an offset.
@@ -22,9 +24,13 @@ class Event(NamedTuple):
     def group(self) -> str:
         return self.member.split(".")[0]
 
+    def in_east(self) -> "Event":
+        """The same with east's offset, if only east has written the topic. Each group's member 2 is in far."""
+        return self._replace(offset=self.offset - FAR) if self.member.endswith(".2") else self
+
 
 def broken_promises(events: Iterable[Event]) -> Iterator[str]:
-    """Only one region may have written the topics, so that offsets are the same in all."""
+    """Only one region may have written the topics, and all offsets must be that region's."""
     owners: dict[tuple[str, str, int], str] = {}
     commits: dict[tuple[str, str, int], int] = {}
     values: dict[tuple[str, int, int], str] = {}

@@ -7,7 +7,7 @@ import time
 from confluent_kafka import KafkaError
 
 from clients import CONFLUENT, FRANZ, JAVA_CLIENT, PATIENCE_S, SARAMA
-from wire import GZIP, LATEST, Connection, batch
+from wire import FAR, GZIP, LATEST, Connection, batch
 
 
 def test_a_merged_topic_gives_each_client_and_region_the_order_in_which_records_were_acknowledged(cluster):
@@ -21,7 +21,7 @@ def test_a_merged_topic_gives_each_client_and_region_the_order_in_which_records_
         expected += [*causes, effect]
     for region, client in [("east", CONFLUENT), ("east", SARAMA), ("far", FRANZ), ("far", JAVA_CLIENT)]:
         consumed = client.consume(cluster.bootstrap(region), f"_merged.{orders}__{payments}", len(expected))
-        assert [(it.offset, it.value) for it in consumed] == list(enumerate(expected))
+        assert [(it.offset, it.value) for it in consumed] == list(enumerate(expected, FAR * (region == "far")))
     assert [it["data"].encode() for it in cluster.read(f"{orders},{payments}", "--region", "far")] == expected
 
 
@@ -71,7 +71,7 @@ def test_an_acknowledged_offset_counts_the_records_of_other_regions(own_cluster)
     topic = cluster.create_settled_topic(18)
     brokers = [Connection(cluster.brokers(region)[f"{region}-1"]) for region in ["far", "east"]]
     for partition, (turn, broker) in itertools.product(range(18), enumerate(2 * brokers)):
-        deadline = time.monotonic() + PATIENCE_S
-        while broker.list_offsets(topic, LATEST, [partition]) != [(0, 3 * turn)]:
+        deadline, end = time.monotonic() + PATIENCE_S, [FAR, 0][turn % 2] + 3 * turn
+        while broker.list_offsets(topic, LATEST, [partition]) != [(0, end)]:
             assert time.monotonic() < deadline
-        assert broker.produce(topic, batch([b"x"] * 3), partition) == (0, 3 * turn)
+        assert broker.produce(topic, batch([b"x"] * 3), partition) == (0, end)

@@ -48,7 +48,7 @@ class Trial:
     def consume(self, settings):
         def note(kind, partitions):
             member, good = settings["client.id"], [it for it in partitions if not it.error]
-            self.events.extend([Event(kind, member, it.topic, it.partition, it.offset, now_ms()) for it in good])
+            self.events.extend([Event(kind, member, it.topic, it.partition, it.offset, now_ms()).in_east() for it in good])
 
         consumer = Consumer(settings | LIBRDKAFKA | {"on_commit": lambda error, some: error or note("committed", some)})
         consumer.subscribe(TOPICS, on_assign=lambda _, partitions: note("assigned", partitions))
@@ -58,12 +58,12 @@ class Trial:
                 assert it.error().code() in WHILE_DELETED, it.error()
             elif it is not None:
                 place = it.topic(), it.partition(), it.offset()
-                self.events.append(Event("got", settings["client.id"], *place, ms, it.value().decode()))
+                self.events.append(Event("got", settings["client.id"], *place, ms, it.value().decode()).in_east())
         consumer.close()
 
     def record_java(self, process):
         for line in process.stdout:
-            self.events.append(Event(*json.loads(line)))
+            self.events.append(Event(*json.loads(line)).in_east())
         assert process.wait() == 0
 
     def produce(self):

@@ -9,7 +9,7 @@ from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, Record, java_tool
 from members import Member, committed, describe, first_error, new_name, poll_for, poll_until, send
-from wire import Connection, one_topic, text
+from wire import FAR, Connection, one_topic, text
 
 JOIN_GROUP, SYNC_GROUP = 11, 14
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
@@ -19,7 +19,7 @@ def test_a_member_stands_by_until_the_other_regions_have_left(cluster, topic):
     east, far, group = cluster.bootstrap(), cluster.bootstrap("far"), new_name()
     send(east, topic, range(50))
     first = Member(east, topic, group)
-    poll_until(lambda: committed(far, group) == {0: 50}, first)
+    poll_until(lambda: committed(far, group) == {0: FAR + 50}, first)
     second = Member(far, topic, group)
     send(east, topic, range(50, 80))
     poll_for(5, first, second)
@@ -68,7 +68,7 @@ def test_each_client_stands_by_for_longer_than_it_retries_errors(cluster, topic)
     clients = {new_name(): client for client in CLIENTS}
     send(east, topic, range(10))
     working = [Member(east, topic, group) for group in clients]
-    poll_until(lambda: all(committed(far, group) == {0: 10} for group in clients), *working)
+    poll_until(lambda: all(committed(far, group) == {0: FAR + 10} for group in clients), *working)
     with ThreadPoolExecutor(len(clients)) as threads:
         waiting = [threads.submit(client.consume, far, topic, 10, group=group) for group, client in clients.items()]
         poll_for(25, *working)
@@ -84,12 +84,12 @@ def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_ent
     send(east, topic, range(10), 2)
     cluster.run("append", "--shard", f"{topic}/0-1", "10")
     assert len(CONFLUENT.consume(east, f"_merged.{topic}", 11, group=group)) == 11
-    poll_until(lambda: committed(far, group) == {0: 12})
+    poll_until(lambda: committed(far, group) == {0: FAR + 12})
     consumer = Consumer({"bootstrap.servers": east, "group.id": group})
     consumer.commit(offsets=[TopicPartition(f"_merged.{topic}", 0, 11)], asynchronous=False)
     consumer.close()
-    poll_until(lambda: committed(far, group) != {0: 12})
-    assert (committed(east, group), committed(far, group)) == ({0: 11}, {0: 10})
+    poll_until(lambda: committed(far, group) != {0: FAR + 12})
+    assert (committed(east, group), committed(far, group)) == ({0: 11}, {0: FAR + 10})
 
 
 def test_a_merged_topic_takes_on_the_shards_of_a_raise(cluster):
@@ -104,9 +104,9 @@ def test_a_merged_topic_takes_on_the_shards_of_a_raise(cluster):
         cluster.run("append", "--shard", f"{topic}/{number % 8}", str(number))
     poll_until(lambda: 24 in member.numbers, member)
     assert member.numbers[10:] == list(range(10, 25))
-    poll_until(lambda: committed(far, running) == {0: 25}, member)
+    poll_until(lambda: committed(far, running) == {0: FAR + 25}, member)
     member.close()
-    assert committed(far, stopped) == {0: 10}
+    assert committed(far, stopped) == {0: FAR + 10}
 
 
 def test_of_two_regions_that_begin_a_group_at_once_only_one_works(own_cluster):
@@ -126,7 +126,7 @@ def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):
     east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
     send(far, topic, range(10))
     first = Member(east, topic, "billing")
-    poll_until(lambda: committed(far, "billing") == {0: 10}, first)
+    poll_until(lambda: committed(far, "billing") == {0: FAR + 10}, first)
     cluster.run("fault", "split", "east", "far")
     send(east, topic, range(10, 60))
     send(far, topic, range(60, 90))
@@ -181,7 +181,7 @@ def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(clu
     bookmark = cluster.folder / new_name()
     send(east, topic, range(10))
     assert len(CONFLUENT.consume(east, topic, 10, group=group)) == 10
-    poll_until(lambda: committed(far, group) == {0: 10})
+    poll_until(lambda: committed(far, group) == {0: FAR + 10})
     # This bookmark is later than the commit's, though it covers the same records.
     other = cluster.create_topic()
     cluster.run("append", "--topic", other, "later")
@@ -189,10 +189,11 @@ def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(clu
     cluster.run("trim", "--topic", topic, "--before", bookmark, "--region", "far")
     send(east, topic, range(10, 20))
     assert len(CONFLUENT.consume(far, topic, 10)) == 10
-    assert committed(far, group) == {0: 10}
+    assert committed(far, group) == {0: FAR + 10}
     admin = AdminClient({"bootstrap.servers": far})
-    assert [it.result().low_watermark for it in admin.delete_records([TopicPartition(topic, 0, 11)]).values()] == [11]
-    assert committed(far, group)[0] < 11
+    [trim] = admin.delete_records([TopicPartition(topic, 0, FAR + 11)]).values()
+    assert trim.result().low_watermark == FAR + 11
+    assert FAR <= committed(far, group)[0] < FAR + 11
 
 
 def test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offsets(own_cluster):
@@ -214,15 +215,15 @@ def test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offset
     cluster.run("fault", "heal")
     kept = {number: place for number, place in offsets(16).items() if number >= 10}
     cluster.run("trim", "--topic", topic, "--before", bookmark, "--region", "far")
-    assert committed(far, "billing") == {0: 1}
+    assert committed(far, "billing") == {0: FAR + 1}
     assert offsets(10) == kept
-    assert Connection(far).list_offsets(topic, 0) == [(0, 1)]
+    assert Connection(far).list_offsets(topic, 0) == [(0, FAR + 1)]
     ahead = int(time.time() + 1800) * 1000
     CONFLUENT.produce(far, topic, [Record(b"20", timestamp=ahead)])
-    assert Connection(far).list_offsets(topic, ahead) == [(0, 16)]
+    assert Connection(far).list_offsets(topic, ahead) == [(0, FAR + 16)]
     with ThreadPoolExecutor() as threads:
         for records in threads.map(lambda client: client.consume(far, topic, 11), CLIENTS):
-            assert {int(record.value): record.place for record in records} == kept | {20: (0, 16)}
+            assert {int(record.value): record.place for record in records} == kept | {20: (0, FAR + 16)}
 
 
 def test_a_member_whose_client_id_names_its_group_gets_nothing_twice_after_a_move(own_cluster):
@@ -243,10 +244,10 @@ def test_a_member_whose_client_id_names_its_group_gets_nothing_twice_after_a_mov
     second = Member(far, topic, "billing", **named)
     poll_until(lambda: 80 in second.numbers, second)
     assert second.numbers == list(range(50, 81))
-    second.consumer.commit(offsets=[TopicPartition(topic, 0, 20)], asynchronous=False)
+    second.consumer.commit(offsets=[TopicPartition(topic, 0, FAR + 20)], asynchronous=False)
     # A consumer that goes back gets everything.
     second.numbers.clear()
-    second.consumer.seek(TopicPartition(topic, 0, 19))
+    second.consumer.seek(TopicPartition(topic, 0, FAR + 19))
     poll_until(lambda: 80 in second.numbers, second)
     assert second.numbers == [*range(69, 80), *range(50), 80]
     second.close()
@@ -255,7 +256,7 @@ def test_a_member_whose_client_id_names_its_group_gets_nothing_twice_after_a_mov
     words = ["--bootstrap-server", far, "--topic", topic, "--group", "billing", "--max-messages", 11]
     words += ["--command-property", "client.id=_group.billing", "--formatter-property", "print.offset=true"]
     printed = java_tool("org.apache.kafka.tools.consumer.ConsoleConsumer", *words).splitlines()
-    assert printed == [*(f"Offset:{n - 50}\t{n}" for n in range(70, 80)), "Offset:80\t80"]
+    assert printed == [*(f"Offset:{FAR + n - 50}\t{n}" for n in range(70, 80)), f"Offset:{FAR + 80}\t80"]
 
 
 def test_only_an_operator_moves_a_group_in_a_split_and_the_old_home_stops_when_it_heals(own_cluster):
@@ -263,7 +264,7 @@ def test_only_an_operator_moves_a_group_in_a_split_and_the_old_home_stops_when_i
     east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
     send(east, topic, range(10))
     first = Member(east, topic, "billing")
-    poll_until(lambda: committed(far, "billing") == {0: 10}, first)
+    poll_until(lambda: committed(far, "billing") == {0: FAR + 10}, first)
     first.close()
     poll_until(lambda: not describe(far, "billing").members)
 
@@ -274,7 +275,7 @@ def test_only_an_operator_moves_a_group_in_a_split_and_the_old_home_stops_when_i
     poll_for(12, old, new)
     assert new.assignments == []
     cluster.run("group", "move", "billing", "--kafka", "--force", "--region", "far")
-    poll_until(lambda: committed(far, "billing") == {0: 20}, old, new)
+    poll_until(lambda: committed(far, "billing") == {0: FAR + 20}, old, new)
     cluster.run("fault", "heal")
     poll_until(lambda: not old.partitions, old, new)
     assert new.numbers == list(range(10, 20))

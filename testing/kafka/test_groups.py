@@ -10,7 +10,7 @@ from confluent_kafka.admin import AdminClient
 
 from clients import java_tool
 from members import Member, commit, committed, describe, new_name, poll_for, poll_until, send
-from wire import OFFSET_FETCH, Connection, one_topic, text
+from wire import FAR, OFFSET_FETCH, Connection, one_topic, text
 
 OFFSET_COMMIT = 8
 COORDINATOR_LOAD_IN_PROGRESS = 14
@@ -319,7 +319,7 @@ def test_one_topics_error_hides_no_other_topics_commits(own_cluster):
     consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": "mine"} | security(cluster, cluster.token))
     consumer.commit(offsets=[TopicPartition(granted, 0, 0), TopicPartition(hidden, 1, 0)], asynchronous=False)
     consumer.close()
-    poll_until(lambda: committed(cluster.bootstrap("far"), "mine", **security(cluster, token)) == {0: 0})
+    poll_until(lambda: committed(cluster.bootstrap("far"), "mine", **security(cluster, token)) == {0: FAR})
 
 
 def test_an_outage_does_not_send_a_request_for_commits_to_another_coordinator(own_cluster):

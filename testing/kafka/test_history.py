@@ -11,6 +11,7 @@ from confluent_kafka.admin import AdminClient
 
 from clients import FRANZ, JAVA_CLIENT, PATIENCE_S, SARAMA, Record
 from history import History, Reader
+from wire import FAR
 
 REGIONS = ["east", "far"]
 PARTITIONS = list(range(6))
@@ -85,7 +86,7 @@ class Trial:
     def follow(self, region, topic):
         """Every few seconds, a new consumer goes on from the last one's offsets."""
         sources = [PARTITIONS] if topic == self.merged else [[it] for it in PARTITIONS]
-        readers = self.readers[region, topic] = [Reader(self.history, region, shards) for shards in sources]
+        readers = self.readers[region, topic] = [Reader(self.history, region, shards, region * FAR) for shards in sources]
         manual = {"group.id": "unused", "enable.auto.commit": False, "auto.offset.reset": "error", "log_level": 0}
         while not self.stop_consumers.is_set():
             consumer, deadline = Consumer(self.settings(region) | manual), time.monotonic() + 5
@@ -98,7 +99,7 @@ class Trial:
             readers[:] = [reader.successor() for reader in readers]
 
     def wait_for_consumers(self, count):
-        self.wait_until(lambda: all(sum(it.offset for it in readers) >= count for readers in self.readers.values()))
+        self.wait_until(lambda: all(sum(it.offset - it.region * FAR for it in readers) >= count for readers in self.readers.values()))
 
     def trim(self, region):
         """Drops what the region's consumers have had, and returns each partition's new first offset."""
@@ -117,7 +118,8 @@ class Trial:
     def read_to_the_end(self, client, region, topic, offsets):
         sources = [PARTITIONS] if topic == self.merged else [[it] for it in PARTITIONS]
         readers = [Reader(self.history, region, *it, "oldest", "end") for it in zip(sources, offsets, strict=True)]
-        for it in client.consume(self.cluster.bootstrap(REGIONS[region]), topic, self.history.begun - sum(offsets)):
+        count = self.history.begun - sum(offset - region * FAR for offset in offsets)
+        for it in client.consume(self.cluster.bootstrap(REGIONS[region]), topic, count):
             readers[it.partition].deliver(it.value, (topic, *it.place))
         for reader in readers:
             reader.end("reached_end")
@@ -171,7 +173,7 @@ def test_the_checker_passes_a_history_of_kills_a_split_a_wiped_disk_a_trim_and_a
 
     trial.history.note("settled")
     trial.read_to_the_end(JAVA_CLIENT, 0, trial.topic, first_offsets)
-    trial.read_to_the_end(SARAMA, 1, trial.topic, [0] * len(PARTITIONS))
+    trial.read_to_the_end(SARAMA, 1, trial.topic, [FAR] * len(PARTITIONS))
     for region in [0, 1]:
         trial.read_to_the_end(FRANZ, region, trial.merged, trial.watermarks(region, trial.merged)[:1])
     trial.history.write(tmp_path / "history", may_trim=True, retention={"appends": trial.history.begun - expired})

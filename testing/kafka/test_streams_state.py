@@ -12,7 +12,7 @@ from confluent_kafka.admin import AdminClient
 from clients import PATIENCE_S
 from members import commit, committed, poll_until, send
 from test_group_regions import JOIN_GROUP, TWO_REGIONS
-from wire import Connection, text
+from wire import FAR, Connection, text
 
 LEAVE_GROUP = 13
 CHANGELOG, NEIGHBOURS_CHANGELOG = "sums-by-day-changelog", "sums-v2-by-day-changelog"
@@ -62,7 +62,7 @@ def test_a_forced_move_overrules_the_old_homes_later_changelog_and_commits(regio
     cluster.run("group", "move", "sums", "--kafka", "--region", "far", "--force")
     join_and_leave(far)
     send(far, CHANGELOG, [3])
-    commit(far, "sums", topic, {0: 3})
+    commit(far, "sums", topic, {0: FAR + 3})
     cluster.run("fault", "heal")
     for address in east, far:
         poll_until(lambda address=address: sorted(fetched(address, client="audit")) == [1, 2, 3])
@@ -70,7 +70,7 @@ def test_a_forced_move_overrules_the_old_homes_later_changelog_and_commits(regio
         poll_until(lambda address=address: fetched(address, NEIGHBOURS_CHANGELOG) == [2])
 
     cluster.run("group", "move", "sums", "--kafka", "--region", "east")
-    assert committed(east, "sums") == committed(far, "sums") == {0: 3, 1: 1}
+    assert (committed(east, "sums"), committed(far, "sums")) == ({0: 3, 1: 1}, {0: FAR + 3, 1: FAR + 1})
     join_and_leave(east)
     send(east, CHANGELOG, [4])
     poll_until(lambda: fetched(east) == fetched(far) == [1, 3, 4])
@@ -82,15 +82,15 @@ def test_a_forced_move_overrules_the_old_homes_later_changelog_and_commits(regio
 def test_of_two_regions_that_begin_a_program_in_a_split_only_the_winners_state_counts(regions):
     cluster, east, far, topic = regions
     cluster.run("fault", "split", "east", "far")
-    for address, numbers in (east, [1]), (far, [2, 3, 4]):
+    for address, first, numbers in (east, 0, [1]), (far, FAR, [2, 3, 4]):
         join_and_leave(address)
         for number in numbers:
             send(address, CHANGELOG, [number])
-            commit(address, "sums", topic, {0: number})
+            commit(address, "sums", topic, {0: first + number})
     cluster.run("fault", "heal")
     poll_until(lambda: len(fetched(east, client="audit")) == len(fetched(far, client="audit")) == 4)
     assert fetched(east) == fetched(far) == [1]
-    poll_until(lambda: committed(east, "sums") == committed(far, "sums") == {0: 1})
+    poll_until(lambda: (committed(east, "sums"), committed(far, "sums")) == ({0: 1}, {0: FAR + 1}))
 
 
 def test_a_repartition_topic_is_purged_only_behind_commits_that_cannot_be_overruled(regions):

@@ -83,17 +83,20 @@ def store_round(c, told, label):
     Broker(c, "east").commit(label, "events", told["kafka_groups"][label])
 
 
-def answers(c, region):
-    """All that can be asked without changing anything."""
+def answers(c, region, shift=0):
+    """All that can be asked without changing anything. `shift` is what a restore has added to offsets."""
     broker = Broker(c, region)
     return {
         "the topics": topics(c, region),
         "a config": broker.config("events", "segment.ms"),
-        "Kafka's records": broker.records("events"),
+        "Kafka's records": [[offset - shift, *rest] for offset, *rest in broker.records("events")],
         "the same as entries": c.entries(region, "--topic", "events", "--from", "oldest"),
         "the group's topics": c.entries(region, "--topic", "raised,notes"),
         "a key's entries": [it for it in c.entries(region, "--topic", "raised", "--key", KEYS[0]) if it["key"] == KEYS[0]],
-        "a name's third topic": [[it["data"] for it in c.entries(region, "--topic", "again")], broker.bounds("again")],
+        "a name's third topic": [
+            [it["data"] for it in c.entries(region, "--topic", "again")],
+            [offset - shift for offset in broker.bounds("again")],
+        ],
     }
 
 
@@ -102,12 +105,14 @@ def verify(told):
     for region, said in told["answers"].items():
         runs = told["runs"][region == "east" :]
         sent = [[1, record_fields(value, **FIELDS).hex()] for run in runs for value in values(run["label"])]
-        first = len(values("")) * (region == "east")
+        # From format 8 on, a new topic's offsets begin higher in the second region.
+        base = said["Kafka's records"][0][0] & (REGIONS.index(region) << 39)
+        first, third = base + len(values("")) * (region == "east"), base + (2 << 43)
         need(said["Kafka's records"] == [[first + n, *it] for n, it in enumerate(sent)], f"{region} has other records")
         stamps = sorted(stamp for it in told["batches"] for stamp in it["stamps"])
         need(sorted(it["stamp"] for it in said["the group's topics"]) == stamps, f"{region} has other entries")
         need(len(said["a key's entries"]) == 8, f"{region} lacks some of a key's entries")
-        need(said["a name's third topic"] == [["logged"], [2 << 43, (2 << 43) + 1]], f"{region} has a deleted topic's entries")
+        need(said["a name's third topic"] == [["logged"], [third, third + 1]], f"{region} has a deleted topic's entries")
         need(said["the topics"] == {"events": 1, "raised": 8, "notes": 2, "again": 1}, f"{region} has other topics")
         need(said["a config"] == "60000", f"{region} has another config")
 
@@ -144,19 +149,19 @@ def record(top, first, second):
 def check(checker, top, told):
     may_forget = time.time() > told["made"] + MEMORY_S
 
-    def check_answers(c, region):
-        for what, got in answers(c, region).items():
+    def check_answers(c, region, shift=0):
+        for what, got in answers(c, region, shift).items():
             checker.same(f"{region}: {what}", got, told["answers"][region][what])
 
-    def check_groups(c):
+    def check_groups(c, shift=0):
         due = [it for it in told["answers"]["east"]["the group's topics"] if it["stamp"] not in told["committed"]]
         checker.same("the group of two topics resumes", c.entries("east", *GROUP), due)
         for name, offset in told["kafka_groups"].items():
             got = Broker(c, "east").place_of(name, "events")
-            checker.same(f"Kafka's group {name}", got, -1 if may_forget and got == -1 else offset)
+            checker.same(f"Kafka's group {name}", got, -1 if may_forget and got == -1 else shift + offset)
 
-    def check_appends(c):
-        end = told["answers"]["east"]["Kafka's records"][-1][0] + 1
+    def check_appends(c, shift=0):
+        end = shift + told["answers"]["east"]["Kafka's records"][-1][0] + 1
         checker.same("the next offset", Broker(c, "east").produce("events", batch([b"new"])), (0, end))
         stamps = append_keys(c, "east", "raised", "new", c.post("east", "/v1/keys")["key"])
         checker.same(
@@ -196,6 +201,7 @@ def check(checker, top, told):
         with Cluster(checker.program, top, "restored") as c:
             c.start()
             c.healthy()
-            check_answers(c, "east")
-            check_groups(c)
-            check_appends(c)
+            shift = Broker(c, "east").bounds("events")[0] - told["answers"]["east"]["Kafka's records"][0][0]
+            check_answers(c, "east", shift)
+            check_groups(c, shift)
+            check_appends(c, shift)

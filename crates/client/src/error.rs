@@ -365,6 +365,10 @@ pub enum ReadError {
     #[error("offset {offset} is out of range; this region has those from {first} to {end}")]
     NoSuchOffset { offset: u64, first: u64, end: u64 },
     #[error(
+        "offset {0} is from another region, from before an overrule or a restore, or of a deleted topic; go on from a bookmark or a time"
+    )]
+    ForeignOffset(u64),
+    #[error(
         "shard {0} still has entries from before release 0.5, which have no offsets; trim them, or copy the topic"
     )]
     Uncounted(Shard),

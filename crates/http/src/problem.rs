@@ -238,6 +238,7 @@ impl From<ReadError> for Problem {
             | ReadError::ByKey
             | ReadError::TooManyShards
             | ReadError::NoSuchOffset { .. }
+            | ReadError::ForeignOffset(_)
             | ReadError::MisplacedOffset
             | ReadError::LaxKeys
             | ReadError::Uncounted(_)

@@ -88,6 +88,8 @@ impl From<ReadError> for Failure {
         let kind = match error {
             ReadError::Forbidden => ResponseError::TopicAuthorizationFailed,
             ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. } => ResponseError::OffsetOutOfRange,
+            // Most clients would answer `OFFSET_OUT_OF_RANGE` by skipping to the end.
+            ReadError::ForeignOffset(_) => ResponseError::PolicyViolation,
             ReadError::Deleted(_) => ResponseError::UnknownTopicOrPartition,
             ReadError::Uncounted(_) => ResponseError::UnsupportedForMessageFormat,
             ReadError::Damaged { .. } | ReadError::Corrupt(_) => ResponseError::CorruptMessage,

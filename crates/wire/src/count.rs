@@ -21,13 +21,13 @@ pub struct CountAt {
     pub finds_following: bool,
 }
 
-/// The place in a region's order from which an overruled lane went on. No count up to there has changed, and any after it may have.
+/// The place from which an overruled lane went on, as release 0.6.0 stored it. Nothing uses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct OverrulePlace {
     pub stamp: Stamp,
     /// The dependencies of that stamp's epoch.
     pub deps: EpochVector,
-    /// How many overrules it stands for. That is more than one if the lane lost the records of earlier ones too.
+    /// How many overrules it stands for.
     pub overrules: u32,
 }
 

@@ -160,12 +160,6 @@ pub enum Request {
         /// The sum of every lane's [`overruled_ms`](crate::WriterState::overruled_ms), which each overrule changes.
         overrules: u64,
     },
-    /// To a lane's head, if it is of this generation or a later one: asks where the lane has been overruled.
-    OverrulePlaces {
-        id: u64,
-        lane: Lane,
-        generation: Generation,
-    },
 }
 
 impl Request {
@@ -325,11 +319,6 @@ pub enum Response {
     /// Each lane with shards that has been overruled, and the newest generation that was allowed to open so. If there are
     /// any, it comes before each [`Self::Routes`].
     Overrules(Vec<(Lane, Generation)>),
-    OverrulePlaces {
-        id: u64,
-        /// Oldest first.
-        places: Vec<crate::OverrulePlace>,
-    },
 }
 
 impl Response {
@@ -445,6 +434,7 @@ pub struct Routes {
     pub max_entry_bytes: Option<u32>,
     /// For [`ProducerId::after_restores`](crate::ProducerId::after_restores).
     pub restores: u32,
+    pub numberings: crate::OffsetNumberings,
 }
 
 impl Routes {

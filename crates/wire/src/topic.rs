@@ -117,6 +117,9 @@ pub struct TopicDefinition {
     /// The last period of each origin and stride.
     pub loose_periods: BTreeMap<(Origin, u32), LoosePeriod>,
     pub config_revisions: ConfigRevisions,
+    /// Whether its offsets [differ by region](crate::OffsetNumberings) from the start. Those of a topic from before format 8
+    /// do not, since users hold them. A region keeps what it had first.
+    pub is_numbered_apart: bool,
 }
 
 /// The default is what a topic from before format 6 has.
@@ -574,6 +577,7 @@ impl TopicDefinition {
             group_life: GroupLife::default(),
             loose_periods: BTreeMap::new(),
             config_revisions: ConfigRevisions::new(),
+            is_numbered_apart: false,
         }
     }
 
@@ -611,6 +615,7 @@ impl TopicDefinition {
             group_life: self.group_life.max(other.group_life),
             loose_periods,
             config_revisions,
+            is_numbered_apart: self.is_numbered_apart,
         }
     }
 
@@ -711,14 +716,16 @@ impl TopicDefinition {
     pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
         let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
         let of_format_7 = ((self.loose_periods.clone(), self.config_revisions.clone()), self.group_life);
-        (((fields, key_moduli), self.options.clone()), Trailing(of_format_7)).to_bytes().encode(out);
+        let since_format_7 = Trailing((of_format_7, Trailing(self.is_numbered_apart)));
+        (((fields, key_moduli), self.options.clone()), since_format_7).to_bytes().encode(out);
     }
 
     pub fn decode_with(input: &mut Decoder) -> Result<(Self, BTreeMap<Origin, u32>), Malformed> {
         let input = &mut Decoder::new(Wire::decode(input)?);
         let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
         let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
-        let Trailing(((loose_periods, config_revisions), group_life)) = Wire::decode(input)?;
+        let Trailing((((loose_periods, config_revisions), group_life), Trailing(is_numbered_apart))) =
+            Wire::decode(input)?;
         Ok((
             Self {
                 name,
@@ -729,6 +736,7 @@ impl TopicDefinition {
                 group_life,
                 loose_periods,
                 config_revisions,
+                is_numbered_apart,
             },
             key_moduli,
         ))

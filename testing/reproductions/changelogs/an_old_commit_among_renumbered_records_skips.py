@@ -22,6 +22,7 @@ def test():
     kafka_rig.BINARY = os.environ["RELEASE_0_5"]
     cluster = Cluster()
     east, far = cluster.kafka(), cluster.kafka("far")
+    far.first_offset = 0
     east.create("orders")
     eventually(lambda: far.has("orders"))
     time.sleep(2)
@@ -36,6 +37,7 @@ def test():
         cluster.run("trim", "--topic", "orders", "--region", "far", "--before", "place")
     upgrade(cluster)
     far = cluster.kafka("far")
+    far.first_offset = 0
     far.send("orders", [f"f{it}" for it in range(100, 110)])
     print("offsets:", far.range("orders"), "committed:", eventually(lambda: far.committed("billing")))
     got = [it for it in far.work("billing", "orders", 160, seconds=5) if it[0] == "f"]

@@ -106,15 +106,18 @@ class Cluster:
             self.paused.discard(words[0])
 
     def kafka(self, region="east"):
-        return Kafka(",".join(node["kafka"] for name, node in self.nodes.items() if name.startswith(region)))
+        origin = list(dict.fromkeys(name.rsplit("-", 1)[0] for name in self.nodes)).index(region)
+        return Kafka(",".join(node["kafka"] for name, node in self.nodes.items() if name.startswith(region)), origin << 39)
 
     def node_at(self, port):
         return next(name for name, node in self.nodes.items() if node["kafka"].endswith(f":{port}"))
 
 
 class Kafka:
-    def __init__(self, bootstrap):
-        self.bootstrap = bootstrap
+    """Its commits, ranges and trims count from the region's first offset."""
+
+    def __init__(self, bootstrap, first_offset=0):
+        self.bootstrap, self.first_offset = bootstrap, first_offset
         self.config = {"bootstrap.servers": bootstrap, **QUIET}
         self.admin = AdminClient({**self.config, "allow.auto.create.topics": False})
 
@@ -146,7 +149,7 @@ class Kafka:
 
     def committed(self, group):
         found = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])[group].result()
-        return {(it.topic, it.partition): it.offset for it in found.topic_partitions}
+        return {(it.topic, it.partition): it.offset - self.first_offset for it in found.topic_partitions}
 
     def describe(self, group):
         return self.admin.describe_consumer_groups([group], request_timeout=10)[group].result()
@@ -154,13 +157,13 @@ class Kafka:
     def range(self, topic, partition=0):
         consumer = self.consumer("unused")
         try:
-            return consumer.get_watermark_offsets(TopicPartition(topic, partition), timeout=20)
+            return tuple(it - self.first_offset for it in consumer.get_watermark_offsets(TopicPartition(topic, partition), timeout=20))
         finally:
             consumer.close()
 
     def delete_records(self, topic, before, partition=0):
-        (done,) = self.admin.delete_records([TopicPartition(topic, partition, before)]).values()
-        return done.result().low_watermark
+        (done,) = self.admin.delete_records([TopicPartition(topic, partition, before + self.first_offset * (before >= 0))]).values()
+        return done.result().low_watermark - self.first_offset
 
     def work(self, group, topic, count, seconds=20, **more):
         """Joins, takes up to `count` records in so long after its assignment, commits them, and leaves."""

@@ -1,4 +1,4 @@
-"""Damage to the first record after an overrule's hole changes the offsets of intact records before it, and a consumer skips.
+"""Damage to the first record after an overrule changes the offsets of intact records before it, and a consumer skips.
 
 A consumer reads five of twenty intact records while that record is damaged on every disk, and stores its offset. The disks are mended,
 and it goes on from there. It must get the other fifteen, or be told that its offset is out of range.

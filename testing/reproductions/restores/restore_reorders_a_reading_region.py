@@ -13,7 +13,7 @@ COUNT = 20
 
 
 def consume(cluster, region):
-    """The values at each of the partition's offsets."""
+    """The values at each of the partition's offsets, counted from its first."""
     from confluent_kafka import Consumer, TopicPartition
 
     servers = ",".join(f"127.0.0.1:{cluster.ports[node] + 2000}" for node in cluster.nodes(region))
@@ -24,7 +24,7 @@ def consume(cluster, region):
     records = consumer.consume(2 * COUNT, timeout=20)
     consumer.close()
     assert len(records) == 2 * COUNT and not any(record.error() for record in records), "Kafka's consumer did not get every record"
-    return {record.offset(): record.value().decode() for record in records}
+    return {record.offset() - records[0].offset(): record.value().decode() for record in records}
 
 
 def replay(cluster, region):

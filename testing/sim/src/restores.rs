@@ -15,6 +15,7 @@ use sennit::{
     Entry, GroupError, GroupOptions, Retain, Session, Start, StateError, StateMachine, StateOptions, Topic,
     Until,
 };
+use sennit_storage::MemoryBucket;
 use sennit_wire::{Lane, Origin, Stamp};
 
 use crate::rng::{RngExt, ms};
@@ -134,11 +135,16 @@ impl Restores {
     /// Restores the cluster from the bucket as it is now.
     pub fn restore(&mut self, source: Origin) {
         let backup = self.world.bucket().clone();
+        self.restore_from(&backup, source);
+    }
+
+    /// The same, from an earlier copy of the bucket.
+    pub fn restore_from(&mut self, backup: &MemoryBucket, source: Origin) {
         // The orders that are in flight are acknowledged meanwhile.
         self.world.run_for(ms(300));
         self.world.clear_filter();
         self.processes.clear();
-        let restored = self.world.restore_cluster(&backup, source).expect("the bucket has a backup");
+        let restored = self.world.restore_cluster(backup, source).expect("the bucket has a backup");
         assert!(restored.overtaken.is_empty(), "O13: a trim overtook the uploads: {:?}", restored.overtaken);
         let cut = restored.restore.cut();
         self.orders.borrow_mut().retain(|stamp| stamp.epoch() <= cut[stamp.origin()]);

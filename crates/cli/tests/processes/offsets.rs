@@ -59,7 +59,7 @@ async fn a_producers_runs_keep_their_offsets_through_a_failover_a_repeat_and_a_t
         east.read([shard], Start::Offset(152), Until::End).await.unwrap().next().await.unwrap().unwrap();
     assert_eq!((&entry.data[..], east.offset_of([shard], entry.stamp).await), (&b"150"[..], Ok(Some(152))));
     central.follow(&other.context()).await.unwrap();
-    assert_eq!(central.offset_of_bookmark([shard], &bookmark).await, Ok(52));
+    assert_eq!(central.offset_of_bookmark([shard], &bookmark).await, Ok((1 << 39) + 52));
     assert_eq!(central.count_after(&bookmark, [shard]).await.unwrap()[0].entries, 150);
 }
 
@@ -120,22 +120,23 @@ async fn entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_
         stamps
     };
     let all = read(Start::Beginning).await;
-    let mut gaps_seen = 0;
+    let base = far.base_offset([shard]).await.unwrap();
+    let (end, mut gaps_seen) = (base + 36, 0);
     for before in [3, 11, 20, 29, 36] {
         let bookmark = east.bookmark_at([shard], before).await.unwrap();
         far.trim([shard], &bookmark).await.unwrap();
         let left = read(Start::Oldest).await;
-        let kept = Vec::from_iter((0..36).filter(|offset| left.contains(&all[*offset as usize])));
-        let oldest = kept.first().copied().unwrap_or(36);
+        let kept = Vec::from_iter((base..end).filter(|offset| left.contains(&all[(offset - base) as usize])));
+        let oldest = kept.first().copied().unwrap_or(end);
         assert_eq!((kept.len() as u64, far.oldest_offset(shard).await), (36 - before, Ok(oldest)));
         assert_eq!(far.offset_of_bookmark([shard], &bookmark).await, Ok(oldest));
-        let last_trimmed = (0..36).rfind(|offset| !kept.contains(offset)).unwrap();
+        let last_trimmed = (base..end).rfind(|offset| !kept.contains(offset)).unwrap();
         assert_eq!(far.offsets([shard]).await.unwrap().first, last_trimmed + 1);
         assert!(far.bookmark_at([shard], last_trimmed).await.is_err());
-        assert!(oldest == 0 || far.resume_at(shard, oldest - 1).await.is_err());
+        assert!(oldest == base || far.resume_at(shard, oldest - 1).await.is_err());
         for from in [oldest, oldest.midpoint(last_trimmed + 1)] {
             let (bookmark, mut gaps) = far.resume_at(shard, from).await.unwrap();
-            let mut offsets = Vec::from_iter(from..36);
+            let mut offsets = Vec::from_iter(from..end);
             while let Some(gaps) = &mut gaps
                 && let Some(gap) = gaps.next().await.unwrap()
             {
@@ -145,7 +146,7 @@ async fn entries_that_another_regions_bookmarks_keep_have_the_offsets_that_they_
             assert_eq!(offsets, kept[kept.partition_point(|offset| *offset < from)..]);
             assert_eq!(
                 read(Start::Bookmark(bookmark)).await,
-                Vec::from_iter(offsets.iter().map(|it| all[*it as usize]))
+                Vec::from_iter(offsets.iter().map(|it| all[(it - base) as usize]))
             );
         }
     }
@@ -266,23 +267,23 @@ async fn offsets_that_were_given_among_faults_are_the_places_in_the_last_replay(
             until("the backlog", async || session.follow(context).await.is_ok()).await;
         }
         let mut reader = session.read([shards[0]], Start::Offset(0), Until::End).await.unwrap();
-        let (mut places, mut numbers) = (HashMap::new(), [0; 3]);
+        let (base, mut places, mut numbers) = (u64::from(region.0) << 39, HashMap::new(), [0; 3]);
         while let Some(entry) = reader.next().await.transpose().unwrap() {
-            let place = places.len() as u64;
+            let place = base + places.len() as u64;
             places.insert(entry.stamp, place);
             if let Some((origin, number)) = str::from_utf8(&entry.data).unwrap().split_once(' ') {
                 let due = &mut numbers[origin.parse::<usize>().unwrap()];
                 assert_eq!(number.parse(), Ok(*due), "at {} in {region:?}", entry.stamp);
                 *due += 1;
             }
-            if place.is_multiple_of(97) {
+            if (place - base).is_multiple_of(97) {
                 assert_eq!(session.offset_of([shards[0]], entry.stamp).await, Ok(Some(place)));
                 let mut there = session.read([shards[0]], Start::Offset(place), Until::End).await.unwrap();
                 assert_eq!(there.next().await.unwrap().unwrap().stamp, entry.stamp);
             }
         }
         assert_eq!(numbers, runs.each_ref().map(|count| count.get() * RUN_ENTRIES));
-        assert_eq!(session.end_offset([shards[0]]).await, Ok(places.len() as u64));
+        assert_eq!(session.end_offset([shards[0]]).await, Ok(base + places.len() as u64));
         assert!(answers.offsets.len() > 20 && answers.ends.len() > 20, "too few answers show nothing");
         for (stamp, offset) in answers.offsets {
             assert_eq!(offset, places[&stamp], "the offset of {stamp} in {region:?}");

@@ -405,7 +405,6 @@ impl Calls {
             | (Some(Request::Clocks { .. }), Response::Clocks { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Count { .. }), Response::Counts { .. })
-            | (Some(Request::OverrulePlaces { .. }), Response::OverrulePlaces { .. })
             | (Some(Request::Admin { .. }), Response::AdminAck { .. }) => {}
             (Some(request), Response::Refused { .. }) if !matches!(request, Request::Read(_)) => {}
             _ => return,

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Anchor, Epoch, Generation, Lane, Origin, Outage, PerOrigin, Position, Stamp};
+use sennit_wire::{Anchor, Epoch, Generation, Lane, Origin, Outage, PerOrigin, Position, Stamp, Time};
 
 use super::ids::{CallId, Mailbox};
 
@@ -46,6 +46,8 @@ pub struct HistoryCheck {
     pub(super) unasked: Vec<(Stamp, Anchor)>,
     /// The generation with which each lane was last overruled.
     pub(super) overrules: BTreeMap<Lane, Generation>,
+    /// When the client heard of the region's newest numbering of offsets.
+    pub(super) renumbered_at: Option<Time>,
 }
 
 #[derive(Clone, Copy)]

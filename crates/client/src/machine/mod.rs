@@ -22,6 +22,7 @@ mod group;
 mod history;
 mod ids;
 mod known_topics;
+mod numbering;
 mod op_context;
 mod operation;
 mod page;
@@ -70,15 +71,14 @@ pub use self::group::{
     MAX_GROUP_TOPICS, MemberCore, MemberId, Standby, Subscription, planned_topics,
 };
 pub(crate) use self::group::{GroupLog, GroupRecord, GroupState, MAX_SKIPS, SESSION_TIMEOUT, Tolerance};
+pub(crate) use self::numbering::offset_scope;
 pub use self::op_context::{OpContext, Operation};
 pub use self::operation::PendingOp;
 pub(crate) use self::operation::Sleep;
 pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};
-pub(crate) use self::read::{
-    FindLandmark, FindOverrulePlaces, Landmark, Passing, Salvage, SampleStamps, place_of,
-};
+pub(crate) use self::read::{FindLandmark, Landmark, Passing, Salvage, SampleStamps, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::{HearFromRegions, is_retired};
 pub use self::session::SessionState;
@@ -219,7 +219,9 @@ impl ClientCore {
             }
             Response::Retry { .. } | Response::PagePart { .. } | Response::Unheard => {}
             Response::Overrules(overrules) => self.handle_overrules(now, overrules),
-            Response::RunOffset { lane, id, offset } => self.appends.handle_run_offset(lane, id, offset),
+            Response::RunOffset { lane, id, offset } => {
+                self.appends.handle_run_offset(lane, id, *offset, &self.view)
+            }
             Response::TopicNews { deleted_shards, fence } => {
                 view.topics.hear_of_deletions(deleted_shards);
                 view.topics.hear_of_fence(fence);
@@ -269,7 +271,6 @@ impl ClientCore {
             | Response::Settings { id, .. }
             | Response::Cutoffs { id, .. }
             | Response::Counts { id, .. }
-            | Response::OverrulePlaces { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }
@@ -332,10 +333,13 @@ impl ClientCore {
     }
 
     fn reroute(&mut self, now: Time) {
-        let incarnation = self.view.routes.version.0;
+        let (incarnation, numbering) = (self.view.routes.version.0, self.view.routes.numberings.newest());
         for lane in self.view.reroute() {
             self.appends.resend(now, lane);
             self.calls.reroute(now, lane, &mut self.view);
+        }
+        if self.view.routes.numberings.newest() != numbering {
+            self.view.history.renumbered_at = Some(now);
         }
         if self.view.routes.version.0 != incarnation {
             self.verify_history(now);

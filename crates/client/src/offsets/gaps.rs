@@ -8,16 +8,18 @@
 
 use std::ops::Range;
 
-use sennit_wire::{Bookmark, PerOrigin, Shard};
+use sennit_wire::{Bookmark, OffsetNumbering, PerOrigin, Shard};
 
 use super::search::Search;
-use super::{Place, despite_trims, total};
+use super::{Place, sum, total};
 use crate::{ReadError, Session};
 
 /// The offsets that a reader from [`Session::resume_at`] passes over.
 pub struct Gaps {
     session: Session,
     shard: Shard,
+    /// Where its numbering begins.
+    first: u64,
     /// Each origin's count of entries, as far as it has looked.
     passed: PerOrigin<u64>,
     /// Each origin's count of trimmed entries when the reader was placed. A later trim fails the reader instead.
@@ -41,7 +43,7 @@ impl Gaps {
         let start = total(&[limits]);
         limits.merge(&self.trimmed);
         self.passed = search.last_within(&[limits]).await?.1[0];
-        Ok(Some(start..total(&[self.passed])))
+        Ok(Some(self.first + start..self.first + total(&[self.passed])))
     }
 }
 
@@ -50,8 +52,10 @@ impl Session {
     /// unless a trim has left [gaps](Gaps).
     pub async fn oldest_offset(&self, shard: Shard) -> Result<u64, ReadError> {
         let shards = &[shard];
-        despite_trims(|| async move { self.find_oldest(&mut Search::new(self, shards).await?, shard).await })
-            .await
+        let find = |numbering: OffsetNumbering| async move {
+            self.find_oldest(&mut Search::new(self, shards).await?, shard, numbering.first).await
+        };
+        self.client().numbered(&[shard.into()], find).await
     }
 
     /// Like [`Self::bookmark_at`], for any offset from the [oldest](Self::oldest_offset) on. The bookmark's reader gets
@@ -61,28 +65,48 @@ impl Session {
             Err(refusal @ ReadError::NoSuchOffset { first, .. }) if offset < first => refusal,
             outcome => return Ok((outcome?, None)),
         };
-        let shards = [shard];
-        let mut search = Search::new(self, &shards).await?;
-        if offset < self.find_oldest(&mut search, shard).await? {
-            return Err(refusal);
-        }
-        let mut place = search.place_of(offset).await?.ok_or(refusal)?;
-        let gaps = self.gaps_after(&search, shard, place).await?;
-        place.merge(&search.at_end[0].floor);
-        Ok((search.bookmark(place), Some(gaps)))
+        let (shards, refusal) = (&[shard], &refusal);
+        let find = |numbering: OffsetNumbering| async move {
+            let mut search = Search::new(self, shards).await?;
+            let count = numbering
+                .count_before(offset, sum(&search.at_end))
+                .ok_or(ReadError::ForeignOffset(offset))?;
+            if numbering.first + count < self.find_oldest(&mut search, shard, numbering.first).await? {
+                return Err(refusal.clone());
+            }
+            let mut place = search.place_of(count).await?.ok_or_else(|| refusal.clone())?;
+            let gaps = self.gaps_after(&search, shard, numbering.first, place).await?;
+            place.merge(&search.at_end[0].floor);
+            Ok((search.bookmark(place), Some(gaps)))
+        };
+        self.client().numbered(&[shard.into()], find).await
     }
 
-    async fn find_oldest(&self, search: &mut Search<'_>, shard: Shard) -> Result<u64, ReadError> {
-        let (place, offset) = search.first_numbered().await?;
+    /// `first` is where the shard's numbering begins.
+    async fn find_oldest(&self, search: &mut Search<'_>, shard: Shard, first: u64) -> Result<u64, ReadError> {
+        let (place, count) = search.first_numbered().await?;
+        let offset = first + count;
         if !search.has_holds() {
             return Ok(offset);
         }
-        let gap = self.gaps_after(search, shard, place).await?.next().await?;
+        let gap = self.gaps_after(search, shard, first, place).await?.next().await?;
         Ok(gap.filter(|gap| gap.start == offset).map_or(offset, |gap| gap.end))
     }
 
-    async fn gaps_after(&self, search: &Search<'_>, shard: Shard, place: Place) -> Result<Gaps, ReadError> {
+    async fn gaps_after(
+        &self,
+        search: &Search<'_>,
+        shard: Shard,
+        first: u64,
+        place: Place,
+    ) -> Result<Gaps, ReadError> {
         let counted = self.client().count(vec![(shard, place), (shard, search.at_end[0].floor)]).await?;
-        Ok(Gaps { session: self.clone(), shard, passed: counted[0].entries, trimmed: counted[1].entries })
+        Ok(Gaps {
+            session: self.clone(),
+            shard,
+            first,
+            passed: counted[0].entries,
+            trimmed: counted[1].entries,
+        })
     }
 }

@@ -251,7 +251,9 @@ impl Log {
         for (topic, versions) in topics {
             // Each of those commits follows its topic's creation, so an unknown topic is a deleted one.
             match Source::find(self.client(), &topic, 0).await {
-                Ok(source) if source.base > 0 => dead.insert(topic, (versions, Some(source.base))),
+                Ok(source) if source.least_live_offset() > 0 => {
+                    dead.insert(topic, (versions, Some(source.least_live_offset())))
+                }
                 Err(it) if it.kind == ResponseError::UnknownTopicOrPartition => {
                     dead.insert(topic, (versions, None))
                 }

@@ -87,7 +87,6 @@ impl Permissions<'_> {
             | Request::Cancel { .. }
             | Request::AdvanceClock { .. }
             | Request::Clocks { .. }
-            | Request::OverrulePlaces { .. }
             | Request::OpenEpoch { .. }
             | Request::Report { .. }
             | Request::Verify { .. } => None,

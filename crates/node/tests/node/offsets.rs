@@ -24,7 +24,7 @@ async fn entries_that_are_kept_before_erased_ones_are_numbered_after_those() {
     for _ in 0..5 {
         far.session().append(shard, "trimmed").await.unwrap();
     }
-    let before = far.session().bookmark_at([shard], 5).await.unwrap();
+    let before = far.session().bookmark_at([shard], (1 << 39) + 5).await.unwrap();
     fixture.start("east-1");
     eventually(async || east.end_offset([shard]).await == Ok(15)).await;
 

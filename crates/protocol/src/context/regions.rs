@@ -112,6 +112,11 @@ impl RemoteRegions {
         self.regions.get(&region).is_some_and(|it| it.routes.restores > 0)
     }
 
+    /// The highest that any region has given.
+    pub fn restored_numbering(&self) -> sennit_wire::RestoredNumbering {
+        self.regions.values().map(|it| it.routes.numberings.restored).max().unwrap_or_default()
+    }
+
     /// The lane's replicas in that region, the head first.
     pub fn replicas(&self, origin: Origin, lane: Lane) -> &[NodeId] {
         let route = self.regions.get(&origin).and_then(|it| it.routes.lanes.get(usize::from(lane.0)));

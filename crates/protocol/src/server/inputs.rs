@@ -308,17 +308,6 @@ impl Server {
                 let response = self.counter.count(ctx, &mut self.replicas, id, stream, &shards, at);
                 ctx.respond(from, response);
             }
-            Request::OverrulePlaces { id, lane, generation } => {
-                let response = match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
-                    Some((head, log))
-                        if head.is_active(ctx) && ctx.tip(lane).position.generation >= generation =>
-                    {
-                        Response::OverrulePlaces { id, places: log.state.overrule_places.clone() }
-                    }
-                    _ => Response::Retry { lane },
-                };
-                ctx.respond(from, response);
-            }
             Request::Cutoffs { id, stream, selection } => {
                 let replica = self.replicas.get(usize::from(stream.lane.0));
                 let response = if !selection.fits(ctx.setup.layout) {
@@ -483,7 +472,6 @@ fn lane_changed_by(request: &Request, epoch_lane: Lane) -> Option<Lane> {
         | Request::Topics { .. }
         | Request::Cutoffs { .. }
         | Request::Count { .. }
-        | Request::OverrulePlaces { .. }
         | Request::Clocks { .. } => None,
         _ => Some(epoch_lane),
     }

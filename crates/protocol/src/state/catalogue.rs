@@ -253,6 +253,7 @@ impl CatalogueEntry {
 }
 
 #[derive(Clone, Debug, Wire)]
+#[expect(clippy::large_enum_variant, reason = "a change boxes it")]
 pub(crate) enum CatalogueChange {
     #[wire(tag = 0)]
     Logged(Origin, TopicDefinition),

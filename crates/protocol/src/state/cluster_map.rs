@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, Position, RegionUuid, Route,
-    Routes, Wire,
+    BootId, Cluster, Generation, Lane, Layout, NodeId, NodeInfo, OffsetNumberings, Origin, PerOrigin,
+    Position, RegionUuid, RestoredNumbering, Route, Routes, Wire,
 };
 
 use super::ancestry::{Ancestry, Timeline};
@@ -82,9 +82,9 @@ pub(crate) struct Placement {
     /// The newest generation that was allowed to open by an overrule.
     #[wire(since = 7)]
     pub last_overruled: Generation,
-    /// How often the lane has been overruled. Its own log may lose the record of that.
+    /// Its [`LaneNumbering`](sennit_wire::LaneNumbering). The lane's own log could lose that.
     #[wire(since = 7)]
-    pub overrules: u32,
+    pub numbering: u32,
 }
 
 impl Placement {
@@ -103,7 +103,7 @@ impl Placement {
             overruled: false,
             committed: Position::default(),
             last_overruled: Generation(0),
-            overrules: 0,
+            numbering: 0,
         }
     }
 
@@ -275,6 +275,9 @@ pub(crate) struct ClusterMap {
     /// How often the region has been restored from a bucket. It is zero if an older release made the last restore.
     #[wire(since = 7)]
     pub restores: u32,
+    /// A region that is added to a restored cluster takes it from the others.
+    #[wire(since = 8)]
+    pub restored_numbering: RestoredNumbering,
 }
 
 /// Who decided to go on without a node.
@@ -430,6 +433,24 @@ impl ClusterMap {
             outage: None,
             max_entry_bytes: Some(cluster.max_entry_bytes),
             restores: self.restores,
+            numberings: self.numberings(cluster.layout()),
+        }
+    }
+
+    pub fn numberings(&self, layout: Layout) -> OffsetNumberings {
+        let lanes = self.lanes.iter().take(layout.lanes.into()).map(|it| it.numbering).collect();
+        OffsetNumberings { restored: self.restored_numbering, lanes }
+    }
+
+    /// N4: gives a new numbering to every offset that an overrule of the lane may change. The epoch lane orders the other
+    /// regions' entries among the region's own, on every shard.
+    pub fn renumber(&mut self, layout: Layout, overruled: Lane) {
+        let next = self.numberings(layout).next_for_lane().0;
+        for (lane, placement) in (0..layout.lanes).map(Lane).zip(&mut self.lanes) {
+            if overruled == lane || overruled == layout.epoch_lane() {
+                assert!(next > placement.numbering, "N4: the numbering of lane {lane} did not rise");
+                placement.numbering = next;
+            }
         }
     }
 }

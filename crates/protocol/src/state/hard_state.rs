@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sennit_storage::OpenError;
-use sennit_wire::{BootId, Cluster, NodeId, NodeInfo, Origin, STORE_FORMAT, Wire};
+use sennit_wire::{BootId, Cluster, NodeId, NodeInfo, Origin, RestoredNumbering, STORE_FORMAT, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
@@ -80,6 +80,7 @@ impl HardState {
         region_uuids: RegionUuids,
         retired: BTreeSet<Origin>,
         restores: u32,
+        restored_numbering: RestoredNumbering,
     ) -> Bytes {
         let map = ClusterMap {
             version: MapVersion { controller_epoch: promised, number: 1 },
@@ -87,6 +88,7 @@ impl HardState {
             region_uuids,
             retired,
             restores,
+            restored_numbering,
             ..ClusterMap::default()
         };
         Self { promised, map, ..Self::default() }.to_versioned_bytes(STORE_FORMAT)

@@ -91,7 +91,7 @@ pub(crate) struct LaneState {
     pub backup_lag_ms: u64,
     #[wire(since = 7)]
     pub raised_topics: BTreeMap<TopicId, RaisedTopic>,
-    /// Oldest first.
+    /// Nothing reads this. Stored states have it.
     #[wire(since = 7)]
     pub overrule_places: Vec<OverrulePlace>,
 }
@@ -203,7 +203,7 @@ pub(crate) enum Change {
     InterruptWriters,
     #[wire(tag = 101, since = 7)]
     RaisedTopic(TopicId, Box<RaisedTopic>),
-    /// The lane was overruled, and goes on from this place.
+    /// Only release 0.6.0 logged it.
     #[wire(tag = 139, since = 7)]
     OverrulePlace(Box<OverrulePlace>),
     /// Any name may have an owner that the epoch lane has not heard of.

@@ -18,6 +18,11 @@ pub(super) const PAGED_SINCE: u32 = 5;
 /// A page has no label, so its rows are always of this format.
 pub(super) const ROW_FORMAT: u32 = PAGED_SINCE;
 
+/// Whether a store of this format keeps what sets the offsets of regions and restores apart.
+pub(crate) fn stores_numberings(format: u32) -> bool {
+    format >= 8
+}
+
 /// A row's last field, which format `SINCE` added. A closed row has no label, but ends early if it lacks the field.
 /// Its table must be newer than [`ROW_FORMAT`], so that only closed rows are of that format.
 #[derive(Clone, Debug, Default)]

@@ -144,8 +144,10 @@ pub struct Model {
     /// The last bookmark that was taken of each topic, in any region, and what its reader had.
     pub bookmarks: BTreeMap<TopicId, (Vec<Note>, Bookmark)>,
     pub writers: BTreeMap<String, NamedWriter>,
-    /// The offsets that each region has given.
+    /// The offsets that each region has given, from where their numbering begins.
     pub offsets: BTreeMap<(Origin, TopicId, Note), u64>,
+    /// What each offset of a topic's name has stood for, in any region and at any time.
+    pub named_by_offset: BTreeMap<(String, u64), Stamp>,
     notes: Note,
 }
 

@@ -19,6 +19,8 @@ struct Contents {
     topic: Topic,
     entries: Vec<Entry>,
     offsets: Offsets,
+    /// Where their numbering begins.
+    base: u64,
     /// The offsets of a few entries, by their places in `entries`. One before the first offset need not have any.
     samples: BTreeMap<usize, Option<u64>>,
 }
@@ -35,8 +37,8 @@ impl Survey {
                 };
                 samples.insert(place, offset);
             }
-            let offsets = session.offsets([&topic]).await?;
-            topics.insert(topic.name().into(), Contents { topic, entries, offsets, samples });
+            let (offsets, base) = (session.offsets([&topic]).await?, session.base_offset([&topic]).await?);
+            topics.insert(topic.name().into(), Contents { topic, entries, offsets, base, samples });
         }
         Ok(Self { region: session.client().origin(), topics })
     }
@@ -107,8 +109,9 @@ impl Contents {
         let written = || model.entries.values().filter(|it| it.topics.contains_key(&id));
         let expected = written().filter(|it| it.stamp.is_some()).count() as u64..=written().count() as u64;
         assert!(
-            expected.contains(&end),
-            "{name} ends at offset {end} in region {region}, and not at {expected:?}"
+            expected.contains(&(end - self.base)),
+            "{name} ends at offset {end} in region {region}, and not {expected:?} after {}",
+            self.base
         );
         for (place, entry) in self.entries.iter().enumerate() {
             let counted =
@@ -119,11 +122,14 @@ impl Contents {
                 "{stamp} of {name} has offset {given:?} in region {region}, and not {counted:?}"
             );
             if let Some(offset) = given {
-                let first = *model.offsets.entry((region, id, note_of(entry))).or_insert(offset);
+                let count = offset - self.base;
+                let first = *model.offsets.entry((region, id, note_of(entry))).or_insert(count);
                 assert!(
-                    first == offset,
-                    "{stamp} of {name} has moved from offset {first} to {offset} in region {region}"
+                    first == count,
+                    "{stamp} of {name} has moved from place {first} to {count} in region {region}"
                 );
+                let named = *model.named_by_offset.entry((name.into(), offset)).or_insert(stamp);
+                assert!(named == stamp, "N4: offset {offset} of {name} names {named} and {stamp}");
             }
         }
     }

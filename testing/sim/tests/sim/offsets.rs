@@ -38,29 +38,37 @@ fn stamps(entries: &[Entry]) -> Vec<Stamp> {
     entries.iter().map(|entry| entry.stamp).collect()
 }
 
-/// Compares some offsets, both ways, with the whole of a shard's order.
+/// Compares some offsets, both ways, with the whole of a shard's order. Returns them as counted from their base.
 async fn compare(session: &Session, shard: u32, order: &[Stamp]) -> Offsets {
     let offsets @ Offsets { first, end, .. } = session.offsets([shard]).await.unwrap();
-    assert_eq!((end, offsets.has_uncounted), (order.len() as u64, false), "shard {shard}");
+    let base = session.base_offset([shard]).await.unwrap();
+    assert_eq!((end - base, offsets.has_uncounted), (order.len() as u64, false), "shard {shard}");
     let (left, _) = read(session, &[shard], Start::Oldest).await.unwrap();
     assert!(offsets.kept == left.len() as u64 && left.iter().all(Entry::has_offset), "{offsets:?}");
     for offset in (first..end).step_by(1 + (end - first) as usize / 12) {
         assert_eq!(
-            session.offset_of([shard], order[offset as usize]).await,
+            session.offset_of([shard], order[(offset - base) as usize]).await,
             Ok(Some(offset)),
             "shard {shard}"
         );
         let (rest, _) = read(session, &[shard], Start::Offset(offset)).await.unwrap();
-        assert_eq!(stamps(&rest), order[offset as usize..], "shard {shard} from {offset}");
+        assert_eq!(stamps(&rest), order[(offset - base) as usize..], "shard {shard} from {offset}");
         let bookmark = session.bookmark_at([shard], offset).await.unwrap();
         assert_eq!(session.offset_of_bookmark([shard], &bookmark).await, Ok(offset));
         assert_eq!(session.count_after(&bookmark, [shard]).await.unwrap()[0].entries, end - offset);
     }
     for offset in first.checked_sub(1).into_iter().chain([end + 1]) {
         let error = read(session, &[shard], Start::Offset(offset)).await.unwrap_err();
-        assert_eq!(error, ReadError::NoSuchOffset { offset, first, end });
+        // Only a restore moves the base here, and another restore may have given an offset beyond the end.
+        let is_foreign = offset < base || base > 0 && offset > end;
+        let due = if is_foreign {
+            ReadError::ForeignOffset(offset)
+        } else {
+            ReadError::NoSuchOffset { offset, first, end }
+        };
+        assert_eq!(error, due);
     }
-    offsets
+    Offsets { first: first - base, end: end - base, ..offsets }
 }
 
 impl Rig {

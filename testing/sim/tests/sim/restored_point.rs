@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit::{Retain, Session, Start, Until};
+use sennit::{ReadError, Retain, Session, Start, Until};
 use sennit_sim::{Party, Restores, Shape};
 use sennit_wire::{AdminCommand, Lane, Origin};
 
@@ -322,8 +322,45 @@ fn a_restore_moves_no_offset_of_an_entry_that_comes_before_trimmed_ones() {
         it.world.run_for(4 * SECOND);
         it.restore(source);
         it.run_in(WEST, async move |session| {
-            assert_eq!(session.offset_of([1], kept).await, Ok(Some(0)));
-            assert_eq!(session.offsets([1]).await.map(|it| (it.kept, it.end)), Ok((1, 2)));
+            let base = session.base_offset([1]).await.unwrap();
+            assert_eq!(session.offset_of([1], kept).await, Ok(Some(base)));
+            assert_eq!(session.offsets([1]).await.map(|it| (it.kept, it.end)), Ok((1, base + 2)));
         });
     }
+}
+
+/// BUG-4000. Both restores are from one backup, which lacks the entries that had the first cluster's last offsets.
+#[test]
+fn no_other_region_or_restore_takes_an_offset() {
+    let (mut it, mut given) = (start(2), Vec::new());
+    create(&mut it, "orders", Retain::Forever);
+    await_uploads(&mut it);
+    let backup = it.world.bucket().clone();
+    for life in 0..3 {
+        if life > 0 {
+            it.restore_from(&backup, EAST);
+        }
+        for region in [EAST, WEST] {
+            let foreign = given.clone();
+            given.push(it.run_in(region, async move |session| {
+                let shard = session.client().topic("orders").await.unwrap().shard(0).unwrap();
+                let mut stamps = Vec::new();
+                for _ in 0..3 {
+                    stamps.push(session.append(shard, "new").await.unwrap());
+                }
+                let first_from = async |offset| {
+                    session.read([shard], Start::Offset(offset), Until::End).await?.next().await.unwrap()
+                };
+                for offset in foreign {
+                    assert_eq!(first_from(offset).await.unwrap_err(), ReadError::ForeignOffset(offset));
+                }
+                let own = session.offset_of([shard], stamps[1]).await.unwrap().unwrap();
+                assert_eq!(first_from(own).await.unwrap().stamp, stamps[1]);
+                assert_eq!(first_from(0).await.unwrap().data, "entry");
+                own
+            }));
+        }
+    }
+    assert_eq!(given[0], 2);
+    assert!(given[0] < given[2] && given[2] < given[4], "{given:?}");
 }

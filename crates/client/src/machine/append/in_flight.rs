@@ -277,9 +277,11 @@ impl InFlight {
         self.sent.get(usize::try_from(serial.checked_sub(self.first)?).ok()?)?.as_ref()
     }
 
-    pub fn handle_run_offset(&self, serial: u64, offset: Box<RunOffset>) {
-        if let Some(sent) = self.unanswered(serial) {
-            sent.batch.completion.run_offset.get_or_init(|| offset);
+    pub fn handle_run_offset(&self, serial: u64, offset: RunOffset, view: &View) {
+        if let Some(sent) = self.unanswered(serial)
+            && let Body::Run(run, _) = &sent.batch.body
+        {
+            sent.batch.completion.run_offset.get_or_init(|| Box::new((offset, view.first_offset(run.shard))));
         }
     }
 

@@ -20,8 +20,8 @@ pub struct Completion {
     each: OnceLock<Vec<OnceLock<Result<Stamp, AppendError>>>>,
     /// By their entries' places, and then by when they came.
     waiting: Mutex<BTreeMap<(u32, u32), Waker>>,
-    /// A run's, if it came before the outcome.
-    pub(super) run_offset: OnceLock<Box<RunOffset>>,
+    /// A run's, if it came before the outcome, and where its shard's offsets began then.
+    pub(super) run_offset: OnceLock<Box<(RunOffset, Option<u64>)>>,
 }
 
 /// Where one entry of a batch that was placed again gets its outcome.
@@ -78,7 +78,7 @@ impl Pending {
         Self::new(&Arc::new(Completion { outcome: Err(error.into()).into(), ..Completion::default() }), 0)
     }
 
-    pub(super) fn run_offset(&self) -> Option<RunOffset> {
+    pub(super) fn run_offset(&self) -> Option<(RunOffset, Option<u64>)> {
         self.completion.run_offset.get().map(|offset| **offset)
     }
 

@@ -206,6 +206,8 @@ pub struct RunReceipt {
     /// What its head said of its offset.
     #[doc(hidden)]
     pub offset: Option<RunOffset>,
+    /// What that counts from.
+    pub(crate) first_offset: Option<u64>,
 }
 
 /// A run that has been submitted. It goes ahead whether or not this is awaited or kept.
@@ -231,12 +233,14 @@ impl PendingRun {
             _ => Some(outcome?),
         };
         let RunHeader { shard, entries, .. } = self.header;
+        let (offset, first_offset) = self.pending.run_offset().unzip();
         Ok(RunReceipt {
             shard,
             entries,
             first,
             is_repeat: outcome.is_err(),
-            offset: self.pending.run_offset(),
+            offset,
+            first_offset: first_offset.flatten(),
         })
     }
 }

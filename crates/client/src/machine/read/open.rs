@@ -49,7 +49,7 @@ pub enum Start {
     /// With the last so many entries before [`Self::End`], or with all if there are fewer. The read fails with
     /// [`ReadError::Trimmed`] if some of them are gone.
     Last(u64),
-    /// With the entry that has this [offset](crate::Session::offsets) in this region. It is for
+    /// With the entry that has this [offset](crate::Session::offsets) in this region, or from the beginning if it is 0. It is for
     /// [`Session::read`](crate::Session::read) alone.
     Offset(u64),
 }

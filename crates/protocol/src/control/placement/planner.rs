@@ -17,7 +17,9 @@ use crate::control::health::failure_detector::FailureDetector;
 use crate::control::health::standstills::Standstills;
 use crate::control::health::view::{ClusterView, min_members};
 use crate::messages::Heartbeat;
-use crate::state::{ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement};
+use crate::state::{
+    ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement, legacy,
+};
 use crate::timeouts::{
     CONTROLLER_MEMBER_TIMEOUT, FIRST_PROBATION, FULL_DISK_HOLD_DOWN, GENERATION_OPEN_TIMEOUT,
     MAX_TRANSFER_WAIT, PROBATION_RESET_DELAY,
@@ -86,6 +88,9 @@ impl Planner {
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
         map.written_off.extend(ctx.remote_origins().filter(|it| RemoteRegions::is_written_off(ctx, *it)));
         map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
+        if legacy::stores_numberings(ctx.store.version()) {
+            map.restored_numbering = map.restored_numbering.max(ctx.known.regions.restored_numbering());
+        }
         map.signing_key = map.signing_key.or(ctx.setup.spare_signing_key);
         map.set_retired_by_someone(
             ctx.setup.origin,
@@ -114,7 +119,6 @@ impl Planner {
                 overruled.contains(&lane) && !placement.overruled && self.is_waiting(&view, &map, &placement);
             if is_overruled {
                 (placement.overruled, placement.last_overruled) = (true, placement.generation());
-                placement.overrules += 1;
             }
             // Other regions admit an epoch only once every lane shows it to be of the same history.
             let is_inherited = ControllerEpoch::of(placement.generation()) != map.version.controller_epoch;
@@ -128,6 +132,9 @@ impl Planner {
                 placement.reconfigure(map.base(), members);
             }
             map.lanes[usize::from(lane.0)] = placement;
+            if is_overruled {
+                map.renumber(ctx.setup.layout, lane);
+            }
         }
         let is_for_balance = map == *present;
         if is_for_balance {

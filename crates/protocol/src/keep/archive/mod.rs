@@ -33,8 +33,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
-    BucketMismatch, BucketReport, ClusterId, Damage, Epoch, Index, Lane, Layout, NodeId, Origin,
-    RegionSettings, Stamp, Stream, Time, Wire,
+    BucketMismatch, BucketReport, ClusterId, Damage, Epoch, Index, Lane, Layout, NodeId, OffsetNumberings,
+    Origin, RegionSettings, Stamp, Stream, Time, Wire,
 };
 
 use self::access::AccessMonitor;
@@ -88,6 +88,8 @@ pub(crate) struct LaneManifest {
     shortened_in: Epoch,
     #[wire(since = 7)]
     before_deletion: CutoffsByTopic,
+    #[wire(since = 8)]
+    numberings: OffsetNumberings,
 }
 
 /// What a restore needs in order to go back from a manifest to its cut. Later files do not replace it.
@@ -117,6 +119,7 @@ impl LaneManifest {
             undo_end: Some(state.undo.recent.end()),
             shortened_in: state.undo.shortened_in,
             before_deletion: state.undo.before_deletion.clone(),
+            numberings: ctx.map.numberings(ctx.setup.layout),
         }
     }
 }

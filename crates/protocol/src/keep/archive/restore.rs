@@ -28,8 +28,8 @@ use sennit_storage::{
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    Position, Record, RegionSettings, RegionUuid, STORE_FORMAT, Selection, Shard, ShardStamps, Stamp, Stream,
-    StreamState, Tombstone, Trailing, Wire,
+    Position, Record, RegionSettings, RegionUuid, RestoredNumbering, STORE_FORMAT, Selection, Shard,
+    ShardStamps, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -452,6 +452,12 @@ impl Restore {
         earlier.max().unwrap_or(0) as u32 + 1
     }
 
+    /// N4: the lost history's offsets are not given again.
+    fn numbering(&self) -> RestoredNumbering {
+        let each = self.backup.manifests.iter().map(|it| it.numberings.next_for_restore(self.wall_ms));
+        each.max().expect("it has a lane")
+    }
+
     /// The stream's earlier restore points, and then this one.
     fn points_with(&self, stream: Stream, mut point: RestorePoint) -> Vec<RestorePoint> {
         point.end = point.end.max(point.kept);
@@ -622,6 +628,7 @@ impl Restore {
             self.region_uuids,
             retired,
             self.restores(),
+            self.numbering(),
         ));
         for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
             let mut state = self.state(local, streams);

@@ -116,7 +116,6 @@ impl Head {
         if placement.overruled {
             builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
             builder.change(ctx, Change::InterruptWriters);
-            builder.log_overrule_place(ctx, placement.overrules);
             builder.change(ctx, Change::DoubtKeys);
             builder.change(ctx, Change::DoubtUndatedKeys);
             lost_keys::forget_if_known(ctx, &mut builder);

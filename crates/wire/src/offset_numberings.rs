@@ -1,0 +1,220 @@
+//! Where each numbering of offsets begins. **N4: an offset never names two entries.**
+//!
+//! An offset is a count of entries, plus its numbering's first offset. Regions order entries differently, and an overrule
+//! or a restore gives lost entries' counts to new ones. So each of those has a numbering of its own:
+//!
+//! ```text
+//! first offset = (the lane's step + the restore's step + the topic's incarnation) × 2^43 + origin × 2^39 + restore's time
+//! ```
+//!
+//! Along one cluster's history every term only rises, so a new numbering lies above all earlier ones. A restore cannot know
+//! what came after its backup, nor of another restore from it. So it passes [`UNSEEN_STEPS`], and adds the time, on a clock
+//! that runs faster than a shard can be copied or written. TCP chooses its first sequence numbers so (RFC 793, 3.3).
+//!
+//! The first 1,024 steps fit in the 53 bits of a JavaScript number. See journal/600.
+
+use crate::{Lane, MAX_ORIGINS, Origin, Wire};
+
+/// How far apart two numberings of one region are.
+pub const OFFSET_STEP: u64 = 1 << 43;
+const REGION_SPAN: u64 = OFFSET_STEP / MAX_ORIGINS as u64;
+/// The unit of a [`LaneNumbering`].
+const HOLE_WIDTH: u64 = 1 << 36;
+const HOLES_PER_STEP: u32 = (OFFSET_STEP / HOLE_WIDTH) as u32;
+/// For the overrules, and the topics created again, that a backup does not know of.
+const UNSEEN_STEPS: u64 = 64;
+/// The restores' clock began on 2026-01-01, and counts 8 million a second.
+const CLOCK_START_MS: u64 = 1_767_225_600_000;
+const OFFSETS_PER_MS: u64 = 1 << 13;
+
+/// What overrules have added to a lane's offsets. It never falls, and a lane that takes over another's shards must take it too.
+///
+/// A value below one step is how often release 0.6.0 overruled the lane, each time leaving a hole in Kafka's offsets alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LaneNumbering(pub u32);
+
+/// What restores have added to every offset of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct RestoredNumbering {
+    steps: u64,
+    /// On the restores' clock.
+    at_ms: u64,
+}
+
+/// One region's numberings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct OffsetNumberings {
+    pub restored: RestoredNumbering,
+    /// Each [`LaneNumbering`], indexed by lane. The epoch lane has no shards, and so none.
+    pub lanes: Vec<u32>,
+}
+
+/// What is numbered: one shard, or the merged order of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OffsetScope {
+    /// None for a merged order, which any lane may come to have a part in.
+    pub lane: Option<Lane>,
+    /// The sum of its topics' incarnations.
+    pub incarnations: u64,
+    /// Whether any of its topics [is numbered apart](crate::TopicDefinition::is_numbered_apart).
+    pub is_apart: bool,
+}
+
+/// The numbering that a scope has in one region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OffsetNumbering {
+    /// The offset of the first entry ever.
+    pub first: u64,
+    /// The same for Kafka's clients. It is higher only where release 0.6.0 made it so.
+    pub first_for_kafka: u64,
+    /// Kafka's offsets below this are sure to be a deleted topic's.
+    pub deleted_below: u64,
+    /// An offset that is further than this beyond the end is another numbering's.
+    slack: u64,
+}
+
+impl LaneNumbering {
+    fn steps(self) -> u64 {
+        (self.0 / HOLES_PER_STEP).into()
+    }
+}
+
+impl OffsetNumberings {
+    /// For a lane that is overruled. It is above every lane's, so each merged order gets a new numbering too.
+    pub fn next_for_lane(&self) -> LaneNumbering {
+        LaneNumbering((self.of_all_lanes().0 / HOLES_PER_STEP + 1) * HOLES_PER_STEP)
+    }
+
+    /// For a cluster that is restored at this time, from a backup of this region.
+    pub fn next_for_restore(&self, wall_ms: u64) -> RestoredNumbering {
+        RestoredNumbering {
+            steps: self.restored.steps + self.of_all_lanes().steps() + UNSEEN_STEPS,
+            at_ms: wall_ms.saturating_sub(CLOCK_START_MS).max(self.restored.at_ms),
+        }
+    }
+
+    /// It is zero until the region first begins a new numbering, and rises with each.
+    pub fn newest(&self) -> u64 {
+        self.added_for(self.of_all_lanes())
+    }
+
+    pub fn of(&self, scope: OffsetScope, origin: Origin) -> OffsetNumbering {
+        let of_lane = |lane: Lane| LaneNumbering(self.lanes.get(usize::from(lane.0)).copied().unwrap_or(0));
+        let lane = scope.lane.map_or_else(|| self.of_all_lanes(), of_lane);
+        let (added, incarnations) = (self.added_for(lane), scope.incarnations * OFFSET_STEP);
+        let deleted_below = if added == 0 { incarnations } else { 0 };
+        // Another restore from the same backup may have begun only a little higher.
+        let slack = if self.restored == RestoredNumbering::default() { HOLE_WIDTH / 2 } else { 0 };
+        if scope.is_apart || added > 0 {
+            let first = added + incarnations + u64::from(origin.0) * REGION_SPAN;
+            OffsetNumbering { first, first_for_kafka: first, deleted_below, slack }
+        } else {
+            let first_for_kafka = incarnations + u64::from(lane.0) * HOLE_WIDTH;
+            OffsetNumbering { first: 0, first_for_kafka, deleted_below, slack }
+        }
+    }
+
+    fn added_for(&self, lane: LaneNumbering) -> u64 {
+        (self.restored.steps + lane.steps()) * OFFSET_STEP + self.restored.at_ms * OFFSETS_PER_MS
+    }
+
+    /// Release 0.6.0 gave a merged order the holes of all its lanes.
+    fn of_all_lanes(&self) -> LaneNumbering {
+        let holes = self.lanes.iter().filter(|it| **it < HOLES_PER_STEP).sum();
+        LaneNumbering(self.lanes.iter().copied().fold(holes, u32::max))
+    }
+}
+
+impl OffsetNumbering {
+    /// Kafka's offset for one of the SDK's.
+    pub fn for_kafka(self, offset: u64) -> u64 {
+        offset + (self.first_for_kafka - self.first)
+    }
+
+    /// How many entries come before the offset, among shards that have had `end`. None if it is another numbering's.
+    /// Zero is before the first entry in every numbering.
+    pub fn count_before(self, offset: u64, end: u64) -> Option<u64> {
+        let count = if offset == 0 { 0 } else { offset.checked_sub(self.first)? };
+        (count <= end + self.slack).then_some(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW_MS: u64 = 1_800_000_000_000;
+    /// As many entries as each numbering is given.
+    const ENTRIES: u64 = 100_000_000;
+
+    fn overruled(mut numberings: OffsetNumberings, lane: usize) -> OffsetNumberings {
+        numberings.lanes[lane] = numberings.next_for_lane().0;
+        numberings
+    }
+
+    fn restored(backup: &OffsetNumberings, after_minutes: u64) -> OffsetNumberings {
+        let restored = backup.next_for_restore(NOW_MS + after_minutes * 60_000);
+        OffsetNumberings { restored, lanes: vec![0; 2] }
+    }
+
+    fn founded() -> OffsetNumberings {
+        OffsetNumberings { lanes: vec![0; 2], ..OffsetNumberings::default() }
+    }
+
+    #[test]
+    fn no_numbering_takes_an_offset_of_an_earlier_one_or_of_another_region() {
+        let twice = overruled(overruled(founded(), 0), 0);
+        // Each with its topic's incarnation. Both restores are from before the overrules, and the topic's deletion.
+        let history = [
+            (founded(), 0),
+            (overruled(founded(), 0), 0),
+            (overruled(founded(), 0), 1),
+            (twice, 1),
+            (restored(&founded(), 0), 0),
+            (restored(&founded(), 1), 0),
+            (overruled(restored(&founded(), 1), 0), 0),
+            (restored(&overruled(restored(&founded(), 1), 0), 0), 0),
+        ];
+        for lane in [Some(Lane(0)), None] {
+            let in_region = |origin| {
+                let scope = |incarnations| OffsetScope { lane, incarnations, is_apart: true };
+                history.iter().map(move |(it, incarnations)| it.of(scope(*incarnations), Origin(origin)))
+            };
+            assert!(in_region(0).is_sorted_by(|one, next| one.first + ENTRIES < next.first));
+            let all = Vec::from_iter([0, 1, 15].into_iter().flat_map(in_region));
+            assert_eq!(all[0].first, 0);
+            for (place, one) in all.iter().enumerate() {
+                assert!(one.first < 1 << 53);
+                for offset in [one.first + 1, one.first + ENTRIES] {
+                    let takers =
+                        all.iter().enumerate().filter(|it| it.1.count_before(offset, ENTRIES).is_some());
+                    assert_eq!(Vec::from_iter(takers.map(|it| it.0)), [place]);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_lane_that_takes_its_parents_numbering_changes_no_offset() {
+        let before = overruled(overruled(founded(), 0), 1);
+        let mut after = before.clone();
+        after.lanes.push(before.lanes[0]);
+        let of =
+            |it: &OffsetNumberings, lane| it.of(OffsetScope { lane, ..OffsetScope::default() }, Origin(0));
+        assert_eq!(of(&before, Some(Lane(0))), of(&after, Some(Lane(2))));
+        assert_eq!(of(&before, None), of(&after, None));
+    }
+
+    #[test]
+    fn an_older_topic_keeps_the_offsets_that_it_had_since_its_last_overrule() {
+        let old = OffsetNumberings { lanes: vec![2, 1], ..founded() };
+        let firsts = |of: &OffsetNumberings, lane| {
+            let it = of.of(OffsetScope { lane, incarnations: 1, is_apart: false }, Origin(1));
+            (it.first, it.first_for_kafka)
+        };
+        assert_eq!(firsts(&old, Some(Lane(0))), (0, (1 << 43) + (2 << 36)));
+        assert_eq!(firsts(&old, None), (0, (1 << 43) + (3 << 36)));
+        let first = (2 << 43) + (1 << 39);
+        assert_eq!(firsts(&overruled(old, 0), Some(Lane(0))), (first, first));
+    }
+}

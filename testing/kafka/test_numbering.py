@@ -1,0 +1,40 @@
+"""BUG-4000: an offset never names two records, whichever region it is brought to."""
+
+import pytest
+from confluent_kafka import KafkaError, KafkaException
+
+from members import commit, committed, new_name, poll_until, send
+from wire import EARLIEST, FAR, LATEST, Connection, batch
+
+
+@pytest.mark.parametrize("prefix", ["", "_merged."])
+def test_each_region_refuses_the_others_offsets(cluster, prefix):
+    topic = cluster.create_settled_topic()
+    east, far = (Connection(cluster.brokers(region)[f"{region}-1"]) for region in ["east", "far"])
+    assert far.produce(topic, batch([b"x"] * 10)) == (0, FAR)
+    name = prefix + topic
+    poll_until(lambda: east.list_offsets(name, LATEST) == [(0, 10)])
+    assert [far.list_offsets(name, when) for when in [EARLIEST, LATEST]] == [[(0, FAR)], [(0, FAR + 10)]]
+    for broker, own, foreign in (east, 4, FAR + 4), (far, FAR + 4, 4):
+        assert broker.fetch(name, {0: own})[0].count == 6
+        assert broker.fetch(name, {0: foreign})[0].error == KafkaError.POLICY_VIOLATION
+        assert broker.fetch(name, {0: own + 7})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
+
+
+def test_a_commit_of_another_regions_offset_leaves_the_last_one(cluster):
+    topic, group, far = cluster.create_settled_topic(), new_name(), cluster.bootstrap("far")
+    send(far, topic, range(10))
+    commit(far, group, topic, {0: FAR + 3})
+    with pytest.raises(KafkaException, match="POLICY_VIOLATION"):
+        commit(far, group, topic, {0: 8})
+    assert committed(far, group) == {0: FAR + 3}
+
+
+def test_offset_0_is_the_beginning_in_every_region(cluster):
+    topic, far = cluster.create_settled_topic(), Connection(cluster.brokers("far")["far-1"])
+    empty = far.fetch(topic, {0: 0})[0]
+    assert (empty.error, empty.high_watermark, empty.count) == (0, FAR, 0)
+    assert int.from_bytes(empty.batch[:8]) == FAR - 1, "an empty batch must bring the consumer to the end"
+    send(cluster.bootstrap("far"), topic, range(3))
+    fetched = far.fetch(topic, {0: 0})[0]
+    assert (int.from_bytes(fetched.batch[:8]), fetched.count) == (FAR, 3)
