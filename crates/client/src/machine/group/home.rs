@@ -11,6 +11,10 @@
 //! Of two concurrent requests, the old home admits one no later than the other. So the round trip of the later one brings
 //! it the earlier, and it either loses or awaits that region too.
 //!
+//! A member that finds another region's request unattended [contests](Claim::ask) it within its term. That beats the request,
+//! but not its settlement, which the member's round trip then brings. So a move that has been settled is never undone by a
+//! member that had only seen it begin.
+//!
 //! A new group begins with a [proposal](Claim::proposed), which is settled after one round trip with every region in
 //! reach. Of two regions that propose, at least one so hears of the other. It loses, or its proposal becomes a request.
 //! The winner drops the other starts as it settles, so no join returns while the group [is being created](Claim::is_creating).
@@ -45,6 +49,9 @@ enum Stage {
     Reserved,
     #[wire(tag = 2)]
     Settled,
+    /// A request that replaces those of earlier rounds in its term. A plain one is of round zero.
+    #[wire(tag = 3)]
+    Contested { awaited: u16, round: u32 },
 }
 
 /// A region's right to work on a group, or its request for that.
@@ -78,6 +85,16 @@ impl Claim {
         Self { term: self.term + 1, home: Home::Region(here), stage }
     }
 
+    /// What a member in `here` logs to get the group. An operator's [request](Self::request) beats it.
+    pub fn ask(self, here: Origin) -> Self {
+        // Only a later term ends a creation.
+        if !self.is_requested() || self.is_creating() {
+            return self.request(here);
+        }
+        let (awaited, round) = (self.may_have_worked() & !bit(here), self.round().saturating_add(1));
+        Self { term: self.term, home: Home::Region(here), stage: Stage::Contested { awaited, round } }
+    }
+
     /// Gives the group to `home` at once, whoever may be working.
     pub fn forced(self, home: Home) -> Self {
         Self { term: self.term + 1, home, stage: Stage::Reserved }
@@ -94,7 +111,7 @@ impl Claim {
     }
 
     pub fn is_requested(self) -> bool {
-        matches!(self.stage, Stage::Requested(_))
+        self.awaited_bits().is_some()
     }
 
     /// Whether it is a request for a new group, with no known rival.
@@ -127,23 +144,28 @@ impl Claim {
 
     /// The regions whose commits must arrive before a request is settled.
     pub fn awaited(self) -> Vec<Origin> {
-        let Stage::Requested(bits) = self.stage else { return Vec::new() };
+        let Some(bits) = self.awaited_bits() else { return Vec::new() };
         (0..MAX_ORIGINS as u8)
             .map(Origin)
             .filter(|origin| self.is_proposed() || bits & bit(*origin) != 0)
             .collect()
     }
 
-    /// Within a term, a region that works beats one that asks, and then the first in the cluster file wins.
+    /// Within a term, a region that works beats one that asks, a later round beats an earlier, and then the first in the
+    /// cluster file wins.
     pub fn beats(self, other: Self) -> bool {
-        let rank = |it: Self| (it.term, !it.is_requested(), Reverse(it.home), it.stage == Stage::Settled);
+        let rank = |it: Self| {
+            (it.term, !it.is_requested(), it.round(), Reverse(it.home), it.stage == Stage::Settled)
+        };
         rank(self) > rank(other)
     }
 
     /// The winner. If that is a request, it awaits the loser too.
     pub fn merged(self, other: Self) -> Self {
         let (mut winner, loser) = if other.beats(self) { (other, self) } else { (self, other) };
-        if let (Stage::Requested(bits), Home::Region(home)) = (&mut winner.stage, winner.home) {
+        if let (Stage::Requested(bits) | Stage::Contested { awaited: bits, .. }, Home::Region(home)) =
+            (&mut winner.stage, winner.home)
+        {
             *bits |= loser.may_have_worked() & !bit(home);
         }
         winner
@@ -158,11 +180,22 @@ impl Claim {
     }
 
     fn may_have_worked(self) -> u16 {
-        match (self.home, self.stage) {
-            (Home::EveryRegion, _) => u16::MAX,
-            (Home::Region(home), Stage::Requested(bits)) => bits | bit(home),
-            (Home::Region(home), _) => bit(home),
+        match self.home {
+            Home::EveryRegion => u16::MAX,
+            Home::Region(home) => self.awaited_bits().unwrap_or(0) | bit(home),
         }
+    }
+
+    /// None unless it is a request.
+    fn awaited_bits(self) -> Option<u16> {
+        match self.stage {
+            Stage::Requested(awaited) | Stage::Contested { awaited, .. } => Some(awaited),
+            Stage::Reserved | Stage::Settled => None,
+        }
+    }
+
+    fn round(self) -> u32 {
+        if let Stage::Contested { round, .. } = self.stage { round } else { 0 }
     }
 }
 
@@ -187,11 +220,22 @@ mod tests {
     }
 
     #[test]
+    fn a_member_that_contests_a_request_awaits_it_and_loses_to_its_settlement() {
+        let [east, central, far] = REGIONS;
+        let request = Claim::first(central).request(east);
+        let contest = request.ask(far);
+        assert_eq!((request.merged(contest), contest.awaited()), (contest, vec![east, central]));
+        assert!(
+            request.reserved().beats(contest.ask(central)) && contest.request(east).beats(contest.settled())
+        );
+    }
+
+    #[test]
     fn regions_agree_whatever_order_they_hear_claims_in() {
         let mut claims = Vec::from(REGIONS.map(Claim::first));
         for (from, region) in claims.clone().into_iter().flat_map(|it| REGIONS.map(|region| (it, region))) {
             let request = from.request(region);
-            claims.extend([request, request.settled(), request.request(REGIONS[0])]);
+            claims.extend([request, request.settled(), request.request(REGIONS[0]), request.ask(REGIONS[2])]);
             claims.extend([from.forced(Home::Region(region)), from.forced(Home::EveryRegion)]);
         }
         claims.extend(REGIONS.map(Claim::proposed));

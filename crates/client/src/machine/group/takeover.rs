@@ -160,7 +160,7 @@ impl MemberCore {
             _ if matches!(self.round_trip, Some(RoundTrip::Abandoned)) => {
                 (!is_leaving).then(|| claim.request(self.here))
             }
-            Some(_) => is_heard.then(|| claim.request(self.here)),
+            Some(_) => is_heard.then(|| claim.ask(self.here)),
             None if self.log.state.is_none() => Some(claim),
             None => (is_heard || !claim.is_requested()).then(|| claim.settled()),
         }

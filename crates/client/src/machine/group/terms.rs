@@ -67,7 +67,7 @@ impl Terms {
 
     /// Puts in the claim that this region is about to log, with the group at `places`.
     pub fn set_claim(&mut self, claim: Claim, places: &Bookmark) {
-        let is_move = claim.term != self.claim.term;
+        let is_move = (claim.term, claim.home) != (self.claim.term, self.claim.home);
         if is_move && claim.is_requested() {
             self.forks.follow(self.claim.home, claim);
         } else if is_move {

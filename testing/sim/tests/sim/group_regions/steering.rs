@@ -245,6 +245,41 @@ fn a_slow_client_moves_and_resets_a_group() {
     assert_eq!(outcome.take(), Some(Ok(())));
 }
 
+/// BUG-4022. The move outlasts a session, so the old home's standby asks for the group as the move ends.
+#[test]
+fn a_slow_move_that_succeeds_is_not_undone_by_the_old_homes_standby() {
+    for stall_ms in (0..=2400).step_by(300) {
+        let mut shop = Shop::open(2, 1);
+        shop.hire(EAST);
+        shop.trade(1);
+        let eastern = shop.world.nodes_of(EAST);
+        shop.world.delay_messages(Duration::from_millis(250), move |it| match (it.from, it.to) {
+            (Party::Node(from), Party::Node(to)) => eastern.contains(&from) != eastern.contains(&to),
+            _ => false,
+        });
+        let operator = shop.world.new_process(WEST);
+        let client = operator.client();
+        let outcome =
+            shop.world.spawn(&operator, async move { client.move_group("pay", GroupMove::Here).await });
+        while !shop.describe(WEST).is_moving {
+            shop.world.run_for(Duration::from_millis(20));
+        }
+        shop.world.pause_client(operator.id);
+        shop.world.run_for(Duration::from_millis(stall_ms));
+        shop.world.resume_client(operator.id);
+        shop.world.run_at_most(Duration::from_secs(60), |_| outcome.is_ready());
+        assert_eq!(outcome.take(), Some(Ok(())), "{stall_ms} ms");
+        shop.trade(10);
+        assert!(
+            shop.describe(WEST).is_home(),
+            "after a stall of {stall_ms} ms, the old home took the group back"
+        );
+        shop.hire(WEST);
+        shop.wait(5);
+        shop.assert_paid_once();
+    }
+}
+
 /// BUG-3545.
 #[test]
 fn a_woken_member_is_not_ended_by_a_trim_of_what_its_successor_committed() {
