@@ -1,11 +1,12 @@
-"""The requests of Kafka's protocol that brokers.py makes. All are about partition 0."""
+"""The requests of Kafka's protocol that brokers.py and upgrade.py make. All are about partition 0."""
 
 import struct
 
-from cluster import need, until
-from wire import EARLIEST, LATEST, Answer, Connection
+from cluster import Cluster, need, until
+from wire import EARLIEST, LATEST, Answer, Connection, one_topic
 
 OFFSET_COMMIT, FIND_COORDINATOR, SASL_HANDSHAKE, CREATE_TOPICS, DESCRIBE_CONFIGS, SASL_AUTHENTICATE = 8, 10, 17, 19, 32, 36
+JOIN_GROUP, HEARTBEAT, SYNC_GROUP = 11, 12, 14
 TOPIC_RESOURCE = 2
 
 
@@ -33,10 +34,10 @@ def records_in(batches):
 
 
 class Broker(Connection):
-    """A region's only node, as its administrator."""
+    """One node of a region, as its administrator."""
 
-    def __init__(self, cluster, region):
-        super().__init__(cluster.nodes(region)[0]["kafka"], cluster.tls())
+    def __init__(self, cluster, region, index=0):
+        super().__init__(cluster.nodes(region)[index]["kafka"], cluster.tls())
         self.call(SASL_HANDSHAKE, 1, string("PLAIN"))
         password = f"\0token\0{cluster.admin()}".encode()
         error = self.call(SASL_AUTHENTICATE, 0, struct.pack(">i", len(password)) + password).take("h")[0]
@@ -88,3 +89,45 @@ class Broker(Connection):
     def place_of(self, group, topic):
         until(lambda: self.committed(group, topic)[0] == 0, f"the coordinator of {group}")
         return self.committed(group, topic)[1]
+
+
+class Member:
+    """The only member of a group that is named after its region. It has joined and committed, and its session is long."""
+
+    def __init__(self, cluster: Cluster, region: str, topic: str, offset: int) -> None:
+        self.cluster, self.region, self.topic, self.offset = cluster, region, topic, offset
+        subscription = struct.pack(">hi", 0, 1) + string(topic) + bytes(4)
+        protocols = struct.pack(">i", 1) + string("range") + struct.pack(">i", len(subscription)) + subscription
+        joined = self.ask(JOIN_GROUP, 0, struct.pack(">i", 600_000) + string("") + string("consumer") + protocols)
+        generation = joined.read(4)
+        _protocol, _leader, member = (joined.read(joined.take("h")[0]).decode() for _ in range(3))
+        self.identity = generation + string(member)
+        self.ask(SYNC_GROUP, 0, self.identity + bytes(4))
+        self.commit()
+
+    def ask(self, key: int, version: int, body: bytes) -> Answer:
+        """Tries each node until the group's coordinator agrees, and returns the rest of its answer."""
+
+        def attempt() -> Answer | None:
+            for index in range(len(self.cluster.nodes(self.region))):
+                answer = Broker(self.cluster, self.region, index).call(key, version, string(self.region) + body)
+                if key == OFFSET_COMMIT:
+                    answer.partitions()
+                    answer.take("i")
+                if answer.take("h") == (0,):
+                    return answer
+            return None
+
+        return until(attempt, f"{self.region}'s coordinator to take a request of kind {key} from its member", 60)
+
+    def commit(self) -> None:
+        partition = struct.pack(">iq", 0, self.offset) + string("")
+        self.ask(OFFSET_COMMIT, 2, self.identity + struct.pack(">q", -1) + one_topic(self.topic, [partition]))
+
+    def check(self) -> None:
+        """It is still a member in the same generation, has its place, and can commit."""
+        self.ask(HEARTBEAT, 0, self.identity)
+        place = Broker(self.cluster, self.region).place_of(self.region, self.topic)
+        need(place == self.offset, f"{self.region}'s Kafka group is at {place}, and had committed {self.offset}")
+        self.offset += 1
+        self.commit()

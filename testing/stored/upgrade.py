@@ -1,4 +1,7 @@
-"""An upgrade from the last release, a region at a time by stop and start, with appends in every region throughout."""
+"""An upgrade from the last release, a region at a time by stop and start, with appends in every region throughout.
+
+Each region also has a Kafka group, whose member must keep its generation and its place.
+"""
 
 import http.client
 import json
@@ -8,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import NUMBERED, Cluster, need, until
+from kafka_calls import Member
 
 REGIONS = ["east", "central", "far"]
 SHARDS = ["0", "1,2", "3", "4,7"]
@@ -67,6 +71,10 @@ def upgrade(top, old, new):
         c.take_ports()
         nodes = {region: c.start_region(region) for region in REGIONS}
         c.healthy()
+        c.out("east", "topic", "create", "events", "--shards", 1)
+        for number in range(5):
+            c.out("east", "append", "--topic", "events", number)
+        members = {region: Member(c, region, "events", 2) for region in REGIONS}
         writers = [Writer(c, region) for region in REGIONS]
         runs = [pool.submit(writer.run, stop) for writer in writers]
 
@@ -92,6 +100,7 @@ def upgrade(top, old, new):
                 c.programs[region] = new
                 c.start_region(region)
                 c.serving(region)
+                members[region].check()
                 progress()
                 if region != REGIONS[-1]:
                     check_split(c, list(c.programs))
@@ -103,6 +112,7 @@ def upgrade(top, old, new):
         c.program = new
         c.healthy()
         for region in REGIONS:
+            members[region].check()
             for writer in writers:
                 for last in writer.acknowledged[-len(SHARDS) :]:
                     c.read(region, ["0"], "--context", c.file(last["context"]))
