@@ -7,6 +7,8 @@
 `OffsetFetch` gave two answers that were wrong in silence. After a move it gave an offset that repeated committed records (BUG-3080: 100 of 100). After an accepted loss it said "no commit" (BUG-4020).
 A fetch names no group, so neither can be put right later. Both now get `POLICY_VIOLATION` for the partition. "Out of range" would make most clients skip to the end, and aiokafka resets on an error of the whole request (BUG-3703).
 
+Five real clients were given it. librdkafka, Java's and franz-go named the error. With the tests' drivers, sarama got nothing for 35 s, and kafkajs ended with no record. None moved its group's commit.
+
 ## Repeats
 
 | Option | Outcome |
