@@ -138,8 +138,8 @@ class Session(_base.Session):
         In a Topic, `key` picks the shard. Only an entry of a topic can have a key or `headers`.
 
         `tag` is one or several names for what the entry changes. With a bookmark as `unless_changed`, it raises
-        Conflict if an entry of this region with one of those tags, or one in `guard`, follows the bookmark on
-        the shards that the two share. A tag `(shard, name)` is on one shard, which the bookmark must have.
+        Conflict if an entry of this region with one of those tags, or one in `guard`, follows the bookmark.
+        A name is on all of the entry's shards, and `(shard, name)` on one. The bookmark must have those shards.
         """
         pending = self.submit(
             shards,

@@ -117,22 +117,36 @@ pub fn conditions(
 ) -> PyResult<Conditions> {
     let mut all = Conditions::new();
     for item in tag.map(items).transpose()?.into_iter().flatten() {
-        all = match (item.extract::<String>(), item.extract::<(u64, String)>()) {
-            (Ok(name), _) => all.tag(name),
-            (_, Ok((shard, name))) => all.tag_on(Shard(shard), name),
-            _ => match item.extract::<(Bound<'_, TopicKey>, String)>() {
-                Ok((key, name)) => all.tag_on(key.get().native, name),
-                Err(_) => return Err(mistyped(&item, "a tag must be a str or (shard, str)")),
-            },
+        all = match name_on_shard(&item)
+            .ok_or_else(|| mistyped(&item, "a tag must be a str or (shard, str)"))?
+        {
+            (Some(shard), name) => all.tag_on(shard, name),
+            (None, name) => all.tag(name),
         };
     }
     for item in guard.map(items).transpose()?.into_iter().flatten() {
-        all = all.guard(item.extract::<String>().map_err(|_| mistyped(&item, "a guard must be a str"))?);
+        all = match name_on_shard(&item)
+            .ok_or_else(|| mistyped(&item, "a guard must be a str or (shard, str)"))?
+        {
+            (Some(shard), name) => all.guard_on(shard, name),
+            (None, name) => all.guard(name),
+        };
     }
     Ok(match unless_changed {
         Some(bookmark) => all.unless_changed(&parse(bookmark)?),
         None => all,
     })
+}
+
+/// A tag or a guard, and its shard unless it is on all of the entry's.
+fn name_on_shard(item: &Bound<'_, PyAny>) -> Option<(Option<sennit::ShardOrKey>, String)> {
+    if let Ok(name) = item.extract::<String>() {
+        return Some((None, name));
+    } else if let Ok((shard, name)) = item.extract::<(u64, String)>() {
+        return Some((Some(Shard(shard).into()), name));
+    }
+    let (key, name) = item.extract::<(Bound<'_, TopicKey>, String)>().ok()?;
+    Some((Some(key.get().native.into()), name))
 }
 
 fn items<'py>(value: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {

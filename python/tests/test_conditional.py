@@ -36,7 +36,7 @@ def test_a_guard_fences_a_replaced_owner(session, shard, other):
     with session.read(shard, start=claimed) as reader:
         next(reader)
         mine = reader.bookmark
-    work = lambda: session.submit([shard, other], "result", guard="owner", unless_changed=mine)
+    work = lambda: session.submit([shard, other], "result", guard=(shard, "owner"), unless_changed=mine)
     assert len({pending.result() for pending in [work() for _ in range(20)]}) == 20
     replaced = session.append([shard, other], "no, mine", tag=[(shard, "owner"), "other"])
     with pytest.raises(sennit.Conflict) as caught:
@@ -67,8 +67,11 @@ def test_bad_conditions_change_nothing(session, shard, other):
         ({"guard": "ann"}, sennit.Refused, "needs a bookmark"),
         ({"tag": "ann", "unless_changed": session.context}, ValueError, "not a bookmark"),
         ({"tag": b"ann"}, TypeError, "a tag must be"),
-        ({"guard": (shard, "ann")}, TypeError, "a guard must be"),
+        ({"guard": b"ann"}, TypeError, "a guard must be"),
     ]:
         with pytest.raises(error, match=complaint):
             session.append(shard, "no", **conditions)
+    for name in ("tag", "guard"):
+        with pytest.raises(sennit.Refused, match=f"shard {other} is not in the bookmark"):
+            session.append([shard, other], "no", unless_changed=mine, **{name: "ann"})
     assert list(session.read(shard)) == []

@@ -201,7 +201,8 @@ class Role(Programs, Bookkeeping, Disputes):
 
                 def append():
                     try:
-                        return adapter.client.session().append(shards, data, tag="account", unless_changed=client_state.bookmark)
+                        tag = (TELLERS_SHARD, "account")
+                        return adapter.client.session().append(shards, data, tag=tag, unless_changed=client_state.bookmark)
                     except sennit.Conflict as error:
                         self.recorder.note("conflict", name=name, stamp=str(error.conflict))
                         raise

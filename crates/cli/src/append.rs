@@ -39,7 +39,7 @@ const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 const MAX_FAILURES_SHOWN: u64 = 10;
 
 #[derive(Args)]
-#[command(group = clap::ArgGroup::new("tags").args(["tag", "guard"]).multiple(true).conflicts_with("writer"))]
+#[command(group = clap::ArgGroup::new("tags").args(["tag", "guard", "tag_on", "guard_on"]).multiple(true).conflicts_with("writer"))]
 #[command(after_help = "With several shards or topics, each entry goes to all of them or to none.")]
 pub struct Append {
     #[command(flatten)]
@@ -78,8 +78,14 @@ pub struct Append {
     /// Have --unless-changed guard this tag too, without tagging the entry. May be repeated
     #[arg(long, value_name = "TAG", requires = "unless_changed", value_parser = NonEmptyStringValueParser::new())]
     guard: Vec<String>,
-    /// Append only if no entry of this region with one of those tags follows the bookmark in this file, on
-    /// the shards that the two share. Otherwise the exit status is 4
+    /// Like --tag, on one of the entry's shards, such as 3:ann or orders/2:ann
+    #[arg(long, value_name = "SHARD:TAG")]
+    tag_on: Vec<String>,
+    /// Like --guard, on one of the entry's shards
+    #[arg(long, value_name = "SHARD:TAG", requires = "unless_changed")]
+    guard_on: Vec<String>,
+    /// Append only if no entry of this region with one of those tags follows the bookmark in this file. Otherwise
+    /// the exit status is 4. The bookmark must have every shard that the tags are on
     #[arg(long, value_name = "BOOKMARK_FILE", requires = "tags")]
     unless_changed: Option<PathBuf>,
     /// Print {"line": 1, "stamp": "…"} for each acknowledgement, not just the stamp
@@ -134,12 +140,13 @@ impl Append {
                 }
             });
         }
-        let conditions = &self.conditions()?;
+        let conditions = self.conditions()?;
         let client = target.connect().await?;
         let session = client.session();
         let seen = Seen::follow(self.context, self.no_create, &session).await?;
         // Opening a writer fences another, which a mistyped shard should not do.
         let shards = &self.shards.resolve(&client).await?[..];
+        let conditions = &client.resolve_conditions(conditions, &self.tag_on, &self.guard_on).await?;
         let writer = match &self.writer {
             Some(name) => Some(client.writer(name).await.context("cannot open the writer")?),
             None => None,
@@ -198,6 +205,8 @@ impl Append {
             let source = || session.context();
             let mut receipts = Receipts::new(seen, &source, self.json);
             let shards = self.shards.resolve(session.client()).await?;
+            let conditions =
+                session.client().resolve_conditions(conditions, &self.tag_on, &self.guard_on).await?;
             let stamp = match parsed {
                 Some(entry) => session.append_keyed_if(&key, shards, entry, &conditions).await?,
                 None => {

@@ -169,7 +169,9 @@ pub enum BadConditions {
     NoSharedShard,
     #[error("the bookmark comes from another cluster")]
     OtherCluster,
-    #[error("shard {0} has a tag but is not in the bookmark, so that tag would not be guarded; read it too")]
+    #[error(
+        "shard {0} is not in the bookmark, so a tag there would not be guarded; read it too, or put each tag and guard on one shard"
+    )]
     UnreadShard(Shard),
     #[error(
         "an entry with a tag or a guard needs a key to choose its shard of the topic, so that all entries with that tag meet"

@@ -220,6 +220,40 @@ impl Client {
         Ok(parts.into_iter().flat_map(spell).collect())
     }
 
+    /// Adds tags and guards that are each on one shard, and are written as `3:owner` or `ledger/2:ann`.
+    #[doc(hidden)]
+    pub async fn resolve_conditions(
+        &self,
+        mut conditions: Conditions,
+        tags: &[String],
+        guards: &[String],
+    ) -> Result<Conditions, TopicError> {
+        for text in tags {
+            let (shard, name) = self.resolve_name_on_shard(text).await?;
+            conditions = conditions.tag_on(shard, name);
+        }
+        for text in guards {
+            let (shard, name) = self.resolve_name_on_shard(text).await?;
+            conditions = conditions.guard_on(shard, name);
+        }
+        Ok(conditions)
+    }
+
+    async fn resolve_name_on_shard<'a>(&self, text: &'a str) -> Result<(Shard, &'a str), TopicError> {
+        let mistake =
+            || TopicError::BadList(Malformed("a tag on one shard looks like 3:NAME or orders/2:NAME"));
+        let (shard, name) = text.split_once(':').ok_or_else(mistake)?;
+        // A list is refused before it is spelled out, since that takes memory and lookups.
+        let ranges = shard.parse::<ShardRanges>().map_err(|_| mistake())?;
+        if !matches!(ranges.0[..], [(first, last)] if first == last) {
+            return Err(mistake());
+        }
+        match self.resolve(shard).await?[..] {
+            [ShardSet::One(shard)] => Ok((shard, name)),
+            _ => Err(mistake()),
+        }
+    }
+
     /// Like [`Self::resolve`], for use with a bookmark. That may have come from another region ahead of its topics.
     #[doc(hidden)]
     pub async fn resolve_at(

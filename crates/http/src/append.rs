@@ -55,13 +55,16 @@ pub async fn append(
         let caller = caller?;
         let Query(AppendQuery { shards, topic, key: entry_key, context, unless_changed, repeated }) =
             Query::try_from_uri(&uri)?;
-        let [tags, guards, entry_headers] =
-            repeated.sort(["tag", "guard", "header"], "shards, topic, key, context, unless_changed")?;
+        let [tags, guards, tags_on, guards_on, entry_headers] = repeated.sort(
+            ["tag", "guard", "tag_on", "guard_on", "header"],
+            "shards, topic, key, context, unless_changed",
+        )?;
         let conditions = parse_conditions(tags, guards, unless_changed)?;
         let key = key.map(parse_key).transpose()?;
         let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
         let session = caller.session(context.as_deref()).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
+        let conditions = session.client().resolve_conditions(conditions, &tags_on, &guards_on).await?;
         let (data, _permit) = read_body(&caller, body, key.is_some()).await?;
         let (session, _departure) = caller.attend(session);
         let data = WithMetadata(&data, &metadata);

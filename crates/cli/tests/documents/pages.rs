@@ -148,7 +148,7 @@ async fn the_rust_fragments_run() -> Result<(), Box<dyn Error>> {
     let claimed = session.append_if([3], "worker 1 owns this", &Conditions::new().tag("owner")).await?;
     let mut reader = session.read([3], Start::Stamp(claimed), Until::End).await?;
     reader.next().await.transpose()?; // the claim
-    let still_mine = Conditions::new().guard("owner").unless_changed(&reader.bookmark());
+    let still_mine = Conditions::new().guard_on(3, "owner").unless_changed(&reader.bookmark());
     session.append_if([3, 7], "a result", &still_mine).await?; // refused once another worker has claimed
     session.append_if([3], "worker 2 owns this", &Conditions::new().tag("owner")).await?;
     assert!(session.append_if([3, 7], "another", &still_mine).await.unwrap_err().conflict().is_some());

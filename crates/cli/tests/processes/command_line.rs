@@ -235,6 +235,12 @@ async fn of_rivals_that_read_the_same_one_appends_and_the_others_exit_with_4() {
     rig.shell.run("append --shard 4 no --guard ann --unless-changed mark").await.fails(4, winner.trim());
     rig.shell.run("append --shard 3 other --tag bob --unless-changed mark").await.succeeds();
 
+    rig.shell.run("append --shard 4,5 no --guard ann --unless-changed mark").await.fails(1, "shard 5");
+    rig.shell
+        .run("append --shard 4,5 no --guard-on 4:ann --unless-changed mark")
+        .await
+        .fails(4, winner.trim());
+    rig.shell.run("append --shard 4,5 no --tag-on 4:ann --unless-changed mark").await.fails(4, winner.trim());
     rig.shell.run("append --shard 5 no --tag ann --unless-changed mark").await.fails(1, "other shards");
     rig.shell.run("append --shard 3 no --tag ann --unless-changed seen").await.fails(1, "not a bookmark");
     rig.shell.run("append --shard 3 no --unless-changed mark").await.fails(2, "--tag");

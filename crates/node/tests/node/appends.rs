@@ -1,7 +1,9 @@
 //! What a caller asks of an append or a read is done or refused, and never dropped in silence.
 
 use reqwest::Method;
-use sennit::{AppendError, BadEntry, NewEntry, RichEntry, Run, Start, Until};
+use sennit::{
+    AppendError, BadConditions, BadEntry, Conditions, NewEntry, Refused, RichEntry, Run, Start, Until,
+};
 
 use crate::fixture::Fixture;
 use crate::http::{Port, answer, success};
@@ -44,4 +46,43 @@ async fn a_header_with_a_reserved_name_is_refused() {
     let mut reader = session.read([&notes], Start::Beginning, Until::End).await.unwrap();
     assert_eq!(Vec::from_iter(reader.next().await.unwrap().unwrap().headers()), [("sennit-update", "@ann")]);
     assert!(reader.next().await.is_none());
+}
+
+/// BUG-4101.
+#[tokio::test]
+async fn a_guard_on_a_shard_that_the_bookmark_lacks_is_refused() {
+    let fixture = Fixture::plain(&[("east", 3)]).started();
+    let (port, client) = (Port::ready(&fixture, "east-1").await, fixture.client("east", "").await);
+    let (stock, session) = (client.create_topic("stock", 8).await.unwrap(), client.session());
+    let (ann, bob) = (stock.key("ann"), stock.key("bob"));
+    let [anns, bobs] = ["ann", "bob"].map(|key| client.shard_name(stock.locate(key).here));
+    let read = session.read([ann], Start::Beginning, Until::End).await.unwrap().bookmark();
+    success(port.append("topic=stock&key=bob&tag=bob", "bob sells his last item")).await;
+
+    let append = |names: &str| {
+        port.append(&format!("shards={anns},{bobs}&key=ann&{names}&unless_changed={read}"), "move")
+    };
+    for names in ["tag=ann&guard=bob", "tag=bob", "guard=bob", &format!("guard_on={bobs}:bob")] {
+        let refusal = complaint(append(names)).await;
+        assert!(refusal.contains("not in the bookmark"), "{names}: {refusal}");
+    }
+    for names in ["tag_on=ann", "tag_on=stock:ann", "guard_on=stock/0-7:ann", "guard_on=all:ann"] {
+        assert!(complaint(append(names)).await.contains("looks like"), "{names}");
+    }
+    let since = || Conditions::new().unless_changed(&read);
+    let unread = Refused::BadConditions(BadConditions::UnreadShard(stock.locate("bob").here));
+    for conditions in [since().tag("bob"), since().guard("bob"), since().guard_on(bob, "bob")] {
+        assert_eq!(
+            session.append_if([ann, bob], "move", &conditions).await,
+            Err(AppendError::Refused(unread))
+        );
+    }
+
+    // A name that is put on the shard that was read is guarded there.
+    let fence = since().guard_on(ann, "ann");
+    session.append_if([ann, bob], "fenced", &fence).await.unwrap();
+    let rival = success(append(&format!("tag_on={anns}:ann"))).await;
+    let conflict = session.append_if([ann, bob], "late", &fence).await.unwrap_err().conflict();
+    assert_eq!(conflict.unwrap().to_string(), rival["stamp"]);
+    assert_eq!(answer(append(&format!("guard_on={anns}:ann"))).await.1["conflict"], rival["stamp"]);
 }

@@ -345,7 +345,8 @@ fn a_tag_that_several_keys_shared_on_one_shard_never_has_two_winners() {
             // Tags and guards elsewhere ask nothing of the topic.
             for user in users {
                 let read = session.read([0], Start::End, Until::End).await.unwrap().bookmark();
-                let elsewhere = Conditions::new().tag_on(0, "seat").guard("owner").unless_changed(&read);
+                let elsewhere =
+                    Conditions::new().tag_on(0, "seat").guard_on(0, "owner").unless_changed(&read);
                 session
                     .append_if([ShardSet::from(0), (&topic).into()], entry(user), &elsewhere)
                     .await

@@ -1,6 +1,7 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use sennit_wire::{
     Anchor, Bookmark, ClusterId, Guard, KeyHashes, Origin, PlacedKey, Shard, ShardSet, SignedCommit, Stamp,
@@ -54,8 +55,10 @@ pub struct Conditions {
     /// Each is on its key's shard, which is [found last](Self::with_keys_placed). So it cannot be on a wrong one.
     tags_by_key: Vec<(PlacedKey, TagName)>,
     /// Guarded at the bookmark, as the tags are.
-    guards: Vec<TagName>,
+    guards: Vec<(Option<Shard>, TagName)>,
+    guards_on_keys: Vec<(PlacedKey, TagName)>,
     bookmark: Option<Box<Bookmark>>,
+    is_leased: bool,
     /// Only a state machine's own entries have its tags, so it does not matter where others put their keys.
     pub(crate) allows_lax_keys: bool,
 }
@@ -95,7 +98,7 @@ impl Conditions {
         self
     }
 
-    /// Tags the entry on one of its shards. A bookmark for [`Self::unless_changed`] must then have that shard.
+    /// Tags the entry on one of its shards. A bookmark for [`Self::unless_changed`] then needs only that one.
     ///
     /// For a topic, give [the key](Topic::key). If regions created it with different counts, a name on a shard that is given
     /// by its id must be a key, and be on that key's shard.
@@ -107,24 +110,33 @@ impl Conditions {
         self
     }
 
-    /// Has [`Self::unless_changed`] guard one more tag, which the entry does not carry.
+    /// Has [`Self::unless_changed`] guard one more tag on all of the entry's shards. The entry does not carry it.
     ///
     /// Appends that only guard a tag do not conflict with each other, so they can be pipelined. That makes
     /// a fence: an owner guards `"owner"`, and whoever replaces it appends an entry with that tag.
     pub fn guard(mut self, name: impl AsRef<[u8]>) -> Self {
-        self.guards.push(hash(name));
+        self.guards.push((None, hash(name)));
+        self
+    }
+
+    /// Like [`Self::guard`], on one of the entry's shards. That is given as for [`Self::tag_on`].
+    pub fn guard_on(mut self, shard: impl Into<ShardOrKey>, name: impl AsRef<[u8]>) -> Self {
+        match shard.into() {
+            ShardOrKey::Shard(shard) => self.guards.push((Some(shard), hash(name))),
+            ShardOrKey::Key(key) => self.guards_on_keys.push((key.0, hash(name))),
+        }
         self
     }
 
     /// Has [`Self::unless_changed`] refuse a bookmark that is over [`GUARD_LEASE`](sennit_wire::GUARD_LEASE) behind its lane.
     #[doc(hidden)]
     pub fn leased(mut self) -> Self {
-        self.guards.push(hash("lease").map(|name| NameHashes { tag: Tag::LEASE, ..name }));
+        self.is_leased = true;
         self
     }
 
     /// Appends only if no entry of this region follows the bookmark with one of the entry's tags, or one
-    /// given to [`Self::guard`], on the shards that the entry and the bookmark share.
+    /// given to [`Self::guard`]. The bookmark must have every shard that those are on, or the append is refused.
     pub fn unless_changed(mut self, bookmark: &Bookmark) -> Self {
         self.bookmark = Some(Box::new(bookmark.clone()));
         self
@@ -135,6 +147,7 @@ impl Conditions {
         self.tags.is_empty()
             && self.tags_by_key.is_empty()
             && self.guards.is_empty()
+            && self.guards_on_keys.is_empty()
             && self.bookmark.is_none()
     }
 
@@ -142,11 +155,18 @@ impl Conditions {
     /// refused wherever it is put.
     pub(super) fn with_keys_placed(&self, view: &View) -> Cow<'_, Self> {
         let mut placed = Cow::Borrowed(self);
-        for &(key, name) in &self.tags_by_key {
+        let on_shards = |&(key, name): &(PlacedKey, TagName)| {
             let key = view.topics.get(&key.topic).map_or(key, |topic| topic.place(key.hashes));
-            placed.to_mut().tags.extend([key, key.as_at_first()].map(|key| (Some(key.shard()), name)));
-        }
+            [key, key.as_at_first()].map(|key| (Some(key.shard()), name))
+        };
+        self.tags_by_key.iter().for_each(|tag| placed.to_mut().tags.extend(on_shards(tag)));
+        self.guards_on_keys.iter().for_each(|guard| placed.to_mut().guards.extend(on_shards(guard)));
         placed
+    }
+
+    /// The tags, and then the guards.
+    fn names(&self) -> impl Iterator<Item = &(Option<Shard>, TagName)> {
+        self.tags.iter().chain(&self.guards)
     }
 
     /// What says which history the bookmark's places in the region `here` are in.
@@ -220,8 +240,8 @@ impl Conditions {
         let (first, last) = topic.shard_range();
         let is_read =
             self.bookmark.iter().flat_map(|it| &it.shards).any(|read| read.0 <= last && first <= read.1);
-        is_read
-            && (matches!(chooser, Chooser::Key) || self.tags_by_key.iter().any(|(key, _)| key.topic == topic))
+        let mut on_keys = self.tags_by_key.iter().chain(&self.guards_on_keys);
+        is_read && (matches!(chooser, Chooser::Key) || on_keys.any(|(key, _)| key.topic == topic))
     }
 
     /// Whether the bookmark has some of the topic's shards, and not the whole topic.
@@ -286,7 +306,7 @@ impl Conditions {
     /// so each name that is on the topic at all must also be on the shard that it has as a key. All of its guards meet there.
     fn check_names_meet(&self, topic: &Topic, shards: &[Shard]) -> Result<(), BadConditions> {
         let is_guarded = self.guards_by_key(topic.id(), Chooser::Key);
-        let guards = self.guards.iter().filter(|_| is_guarded).map(|name| (None, *name));
+        let guards = self.guards.iter().filter(|_| is_guarded).copied();
         let names = self.tags.iter().copied().chain(guards);
         for (shard, name) in names.filter(|(shard, _)| shard.is_none_or(|it| it.topic() == Some(topic.id())))
         {
@@ -314,7 +334,7 @@ impl Conditions {
     }
 
     pub(super) fn without_guards(&self) -> Self {
-        Self { guards: Vec::new(), bookmark: None, ..self.clone() }
+        Self { guards: Vec::new(), guards_on_keys: Vec::new(), bookmark: None, ..self.clone() }
     }
 
     /// Whether [`Self::check_counts`] would refuse them under some count that another region may yet give the topic.
@@ -328,7 +348,7 @@ impl Conditions {
     ) -> bool {
         self.has_read_part_of(id)
             || known.map_or(
-                self.tags.iter().any(|(shard, _)| shard.is_some_and(|it| it.topic() == Some(id))),
+                self.names().any(|(shard, _)| shard.is_some_and(|it| it.topic() == Some(id))),
                 |topic| self.check_placement(topic, 1, shards, chooser).is_err(),
             )
     }
@@ -343,15 +363,17 @@ impl Conditions {
         chooser: Chooser,
     ) -> Result<(), BadConditions> {
         let is_of_topic = |shard: &Shard| shard.topic() == Some(topic.id());
-        for (_, name) in self.tags.iter().filter(|(shard, _)| shard.as_ref().is_some_and(is_of_topic)) {
-            let home = topic.first_shard_of(name.ok_or(BadConditions::EmptyTag)?.as_key);
-            let is_everywhere = self.tags.contains(&(None, *name)) && shards.contains(&home);
-            if !is_everywhere && !self.tags.contains(&(Some(home), *name)) {
-                return Err(BadConditions::TagElsewhere(home));
+        for list in [&self.tags, &self.guards] {
+            for (_, name) in list.iter().filter(|(shard, _)| shard.as_ref().is_some_and(is_of_topic)) {
+                let home = topic.first_shard_of(name.ok_or(BadConditions::EmptyTag)?.as_key);
+                let is_everywhere = list.contains(&(None, *name)) && shards.contains(&home);
+                if !is_everywhere && !list.contains(&(Some(home), *name)) {
+                    return Err(BadConditions::TagElsewhere(home));
+                }
             }
         }
-        let on_all_shards = self.tags.iter().filter(|(shard, _)| shard.is_none()).map(|(_, name)| name);
-        let mut names = on_all_shards.chain(&self.guards).flatten().peekable();
+        let on_all_shards = self.names().filter(|(shard, _)| shard.is_none()).map(|(_, name)| name);
+        let mut names = on_all_shards.flatten().peekable();
         let (Chooser::Caller(key), Some(_)) = (chooser, names.peek()) else { return Ok(()) };
         let keys =
             std::iter::once(KeyHashes::of(key.ok_or(BadConditions::NoKey)?)).chain(names.map(|it| it.as_key));
@@ -371,43 +393,42 @@ impl Conditions {
         here: Origin,
         shards: &[Shard],
     ) -> Result<Tagging, BadConditions> {
-        let tag =
-            |shard, name: TagName| name.map(|it| Tag { shard, hash: it.tag }).ok_or(BadConditions::EmptyTag);
-        let mut tagging = Tagging::default();
-        for (shard, name) in &self.tags {
-            for shard in shard.as_ref().map_or(shards, std::slice::from_ref) {
-                tagging.tags.push(tag(*shard, *name)?);
-            }
+        let mut tagging = Tagging { tags: spread(&self.tags, shards)?, guards: Vec::new() };
+        let Some(bookmark) = &self.bookmark else {
+            return if self.guards.is_empty() { Ok(tagging) } else { Err(BadConditions::NoBookmark) };
+        };
+        if bookmark.cluster != cluster {
+            return Err(BadConditions::OtherCluster);
+        } else if self.tags.is_empty() && self.guards.is_empty() {
+            return Err(BadConditions::NothingToGuard);
         }
-        // A key's fingerprint covers the tags, and must not depend on the order that they were given in.
-        tagging.tags.sort_unstable();
-        tagging.tags.dedup();
-
-        if let Some(bookmark) = &self.bookmark {
-            if bookmark.cluster != cluster {
-                return Err(BadConditions::OtherCluster);
-            } else if self.tags.is_empty() && self.guards.is_empty() {
-                return Err(BadConditions::NothingToGuard);
-            }
-            let mut named = self.tags.iter().filter_map(|(shard, _)| *shard);
-            if let Some(shard) = named.find(|shard| !has_shard(&bookmark.shards, *shard)) {
-                return Err(BadConditions::UnreadShard(shard));
-            }
-            let mut guarded = tagging.tags.clone();
-            for name in &self.guards {
-                for shard in shards {
-                    guarded.push(tag(*shard, *name)?);
-                }
-            }
+        let mut guarded = [tagging.tags.clone(), spread(&self.guards, shards)?].concat();
+        if !shards.iter().any(|shard| has_shard(&bookmark.shards, *shard)) {
+            return Err(BadConditions::NoSharedShard);
+        }
+        if self.is_leased {
+            let leased = BTreeSet::from_iter(guarded.iter().map(|tag| tag.shard));
+            guarded.extend(leased.into_iter().map(|shard| Tag { shard, hash: Tag::LEASE }));
+        }
+        for tag in guarded {
             // A reader delivers an origin's entries in stamp order, so it has had all of them up to here.
-            let guard = |tag: Tag| Some(Guard { tag, since: bookmark.place_on(tag.shard, here)? });
-            tagging.guards.extend(guarded.into_iter().filter_map(guard));
-            if tagging.guards.is_empty() {
-                return Err(BadConditions::NoSharedShard);
-            }
-        } else if !self.guards.is_empty() {
-            return Err(BadConditions::NoBookmark);
+            let since = bookmark.place_on(tag.shard, here).ok_or(BadConditions::UnreadShard(tag.shard))?;
+            tagging.guards.push(Guard { tag, since });
         }
         Ok(tagging)
     }
+}
+
+/// Puts each name on its own shard, or else on all of `shards`.
+fn spread(names: &[(Option<Shard>, TagName)], shards: &[Shard]) -> Result<Vec<Tag>, BadConditions> {
+    let mut tags = Vec::new();
+    for (shard, name) in names {
+        let hash = name.ok_or(BadConditions::EmptyTag)?.tag;
+        let shards = shard.as_ref().map_or(shards, std::slice::from_ref);
+        tags.extend(shards.iter().map(|&shard| Tag { shard, hash }));
+    }
+    // A key's fingerprint covers the tags, and must not depend on the order that they were given in.
+    tags.sort_unstable();
+    tags.dedup();
+    Ok(tags)
 }

@@ -134,8 +134,8 @@ impl MemberCore {
                     let (shards, payload) = (&commit.shards, &commit.payload);
                     // G7. Another region fences this member by waiting for its lease to end. It may be one that was added
                     // while the member was paused.
-                    let conditions = Conditions::new().guard(PLAN_TAG).unless_changed(&self.log.bookmark());
-                    let conditions = conditions.leased();
+                    let conditions = Conditions::new().guard_on(self.log_shard, PLAN_TAG);
+                    let conditions = conditions.unless_changed(&self.log.bookmark()).leased();
                     match client.submit_if(now, &self.session, shards, payload, &conditions) {
                         Ok(pending) => AppendState::Sent(pending),
                         Err(full) => {
