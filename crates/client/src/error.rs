@@ -238,6 +238,10 @@ pub enum BadEntry {
     HeaderName,
     #[error("header names that begin with `sennit.` are reserved; rename the header, or leave it out")]
     ReservedHeader,
+    #[error(
+        "the entry's key does not belong where the entry is sent, so a read by that key would lack it; append to the topic, or to that key too"
+    )]
+    MisplacedKey,
 }
 
 impl From<BadEntry> for AppendError {

@@ -161,6 +161,8 @@ pub struct Addressed<'a> {
     pub payload: Cow<'a, [u8]>,
     /// A shard of a topic was given by its id, which does not show that it exists.
     pub is_by_id: bool,
+    /// Its key, unless that chose all of its shards of topics. The client must [check](crate::machine::ClientCore::check_key) it.
+    pub key_to_check: Option<&'a [u8]>,
 }
 
 impl<'a> Addressed<'a> {
@@ -169,17 +171,20 @@ impl<'a> Addressed<'a> {
         sets: impl IntoIterator<Item = impl Into<ShardSet>>,
         entry: &'a impl AsEntry,
     ) -> Result<Self, BadEntry> {
-        let mut is_by_id = false;
-        let note =
-            |set: &ShardSet| is_by_id |= matches!(set, ShardSet::One(shard) if shard.topic().is_some());
+        let (mut is_by_id, mut names_key) = (false, false);
+        let note = |set: &ShardSet| {
+            is_by_id |= matches!(set, ShardSet::One(shard) if shard.topic().is_some());
+            names_key |= matches!(set, ShardSet::Key(_));
+        };
         let shards = choose_destinations(sets.into_iter().map(Into::into).inspect(note), entry);
+        let key_to_check = entry.routing_key().filter(|_| is_by_id || names_key);
         let has_topic = shards.iter().any(|it| it.shard.topic().is_some());
         if let Some(rich) = entry.as_rich() {
             if !entry.has_own_header() {
                 rich.validate()?;
             }
             return has_topic
-                .then(|| Self { shards, payload: rich.encode().into(), is_by_id })
+                .then(|| Self { shards, payload: rich.encode().into(), is_by_id, key_to_check })
                 .ok_or(BadEntry::NeedsTopic);
         }
         let payload = match entry.metadata().filter(|metadata| !metadata.is_empty()) {
@@ -188,7 +193,7 @@ impl<'a> Addressed<'a> {
             Some(_) if !has_topic => return Err(BadEntry::NeedsTopic),
             Some(metadata) => metadata.validate().map(|()| metadata.encode(entry.data()))?.into(),
         };
-        Ok(Self { shards, payload, is_by_id })
+        Ok(Self { shards, payload, is_by_id, key_to_check })
     }
 }
 

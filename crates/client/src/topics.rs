@@ -9,10 +9,12 @@ use sennit_wire::{
 };
 
 use crate::machine::{
-    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, Follow, ResizeTopic, SwapSettings,
+    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, Destination, FindTopics, Follow, ResizeTopic,
+    SwapSettings,
 };
 use crate::{
-    AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError, TrimError,
+    AppendError, BadConditions, BadEntry, Client, Conditions, ReadError, Refused, Topic, TopicError,
+    TrimError,
 };
 
 impl Client {
@@ -312,6 +314,12 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Applies [`ClientCore::check_key`](crate::machine::ClientCore::check_key). The entry's topics must have been looked up.
+    #[inline]
+    pub(crate) fn check_key(&self, to: &[Destination], key: Option<&[u8]>) -> Result<(), BadEntry> {
+        key.map_or(Ok(()), |key| self.shared().state.lock().machine.check_key(to, key))
     }
 
     fn refuse_for(&self, failed_lookup: TopicError) -> AppendError {

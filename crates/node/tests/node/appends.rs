@@ -2,7 +2,8 @@
 
 use reqwest::Method;
 use sennit::{
-    AppendError, BadConditions, BadEntry, Conditions, NewEntry, Refused, RichEntry, Run, Start, Until,
+    AppendError, BadConditions, BadEntry, Conditions, NewEntry, NewTopic, Refused, RichEntry, Run, ShardSet,
+    Start, Until,
 };
 
 use crate::fixture::Fixture;
@@ -85,4 +86,62 @@ async fn a_guard_on_a_shard_that_the_bookmark_lacks_is_refused() {
     let conflict = session.append_if([ann, bob], "late", &fence).await.unwrap_err().conflict();
     assert_eq!(conflict.unwrap().to_string(), rival["stamp"]);
     assert_eq!(answer(append(&format!("guard_on={anns}:ann"))).await.1["conflict"], rival["stamp"]);
+}
+
+/// BUG-4102.
+#[tokio::test]
+async fn an_entry_that_a_read_by_its_key_would_lack_is_refused() {
+    let fixture = Fixture::plain(&[("east", 3)]).started();
+    let (port, client) = (Port::ready(&fixture, "east-1").await, fixture.client("east", "").await);
+    let (orders, session) = (client.create_topic("orders", 8).await.unwrap(), client.session());
+    let (stock, writer) = (client.create_topic("stock", 8).await.unwrap(), client.writer("w").await.unwrap());
+    let [anns, bobs] = ["ann", "bob"].map(|key| orders.locate(key).here);
+    let (entry, name) = (|| NewEntry::new("").key("ann"), client.shard_name(bobs));
+
+    let refusal = complaint(port.append(&format!("shards={name}&key=ann"), "")).await;
+    assert!(refusal.contains("does not belong"), "{refusal}");
+    let batch = port.request(Method::POST, &format!("/v1/append/batch?shards={name}"));
+    let refusal = complaint(batch.body(r#"[{"key": "bob", "data": ""}, {"key": "ann", "data": ""}]"#)).await;
+    assert!(refusal.contains("does not belong"), "{refusal}");
+
+    // The second would join the batch that the first has opened.
+    let (keyless, joining) = (session.submit(bobs, "").await, session.try_submit(bobs, entry()).unwrap());
+    let mut run = Run::new(bobs);
+    assert_eq!([run.push(&entry()), run.push(&NewEntry::new("").key("bob"))], [Ok(true); 2]);
+    let errors = [
+        joining.await.unwrap_err(),
+        session.append(bobs, entry()).await.unwrap_err(),
+        session.append(orders.key("bob"), entry()).await.unwrap_err(),
+        session.append_atomic([ShardSet::from(&stock), bobs.into()], entry()).await.unwrap_err(),
+        session.append_if([bobs], entry(), &Conditions::new().tag("bob")).await.unwrap_err(),
+        session.append_run(run).await.unwrap_err(),
+        writer.append(1, [bobs], entry()).await.unwrap_err(),
+    ];
+    assert_eq!(errors, [AppendError::from(BadEntry::KeyElsewhere); 7]);
+    keyless.await.unwrap();
+    let mut member = session.join_group("copy", &orders, Default::default()).await.unwrap();
+    member.next().await.unwrap().unwrap();
+    let refusal = member.commit_with([bobs], entry()).await.unwrap_err().to_string();
+    assert!(refusal.contains("does not belong"), "{refusal}");
+
+    // A transfer has only one of its two keys, and a lax topic takes a key anywhere.
+    let lax = NewTopic { strict_keys: false, ..NewTopic::new("lax", 8) };
+    let lax = client.create_topic_from(lax).await.unwrap();
+    session.append(lax.shard(bobs.number()).unwrap(), entry()).await.unwrap();
+    let stamps = [
+        session.append(anns, entry()).await.unwrap(),
+        session.append_atomic([anns, bobs], entry()).await.unwrap(),
+        session
+            .append_atomic([orders.key("ann"), orders.key("bob"), stock.key("pen")], entry())
+            .await
+            .unwrap(),
+    ];
+    for set in [ShardSet::from(&orders), orders.key("ann").into()] {
+        let (mut reader, mut read) =
+            (session.read([set], Start::Beginning, Until::End).await.unwrap(), vec![]);
+        while let Some(entry) = reader.next().await.transpose().unwrap() {
+            read.extend(entry.key().map(|_| entry.stamp));
+        }
+        assert_eq!(read, stamps);
+    }
 }

@@ -539,7 +539,9 @@ fn guards_on_one_shard_of_an_ordinary_topic_are_never_refused() {
                 let tagged = Conditions::new().tag("bob");
                 for shard in topic.shards() {
                     session.append_if([shard], "0", &tagged).await.unwrap();
-                    session.append_if([shard], NewEntry::new("0").key("bob"), &tagged).await.unwrap();
+                    let keyed = session.append_if([shard], NewEntry::new("0").key("bob"), &tagged).await;
+                    let is_misplaced = shard != topic.locate("bob").here;
+                    assert_eq!(keyed.err(), is_misplaced.then(|| sennit::BadEntry::MisplacedKey.into()));
                 }
             });
         }

@@ -3,6 +3,9 @@
 use sennit_wire::{Shard, Shards, TopicId};
 use smallvec::SmallVec;
 
+use crate::BadEntry;
+use crate::machine::{ClientCore, Topic};
+
 /// One shard of an entry.
 #[derive(Clone, Copy, Debug)]
 pub struct Destination {
@@ -52,4 +55,26 @@ pub struct KeySpread {
     /// The greatest common divisor of each key's hash less the shard's number, or zero if there is no key. So any count that
     /// divides this puts all of the keys on the shard.
     pub spread: u32,
+}
+
+impl ClientCore {
+    /// Refuses an entry that a read by its key would lack. On each strict topic, it must go to a shard that can have the key.
+    ///
+    /// An entry has only one key, so it may go to a topic by other keys alone, if it goes by its own to another topic.
+    /// Keys are compared by their hashes, since two that share a shard today may be parted by a raise.
+    pub fn check_key(&self, to: &[Destination], key: &[u8]) -> Result<(), BadEntry> {
+        let topic_of = |it: &Destination| self.known_topic(it.shard.topic()?);
+        let has_key = |it: &Destination| {
+            topic_of(it).is_some_and(|topic| {
+                let hash = topic.key_hash().of(key);
+                it.hash.map_or_else(|| topic.may_have_placed(hash, it.shard.number()), |named| named == hash)
+            })
+        };
+        let is_explained = |one: &Destination| {
+            let may_explain = |it: &&Destination| one.hash.is_some() || it.shard.topic() == one.shard.topic();
+            to.iter().filter(may_explain).any(has_key)
+        };
+        let mut strict = to.iter().filter(|it| topic_of(it).is_some_and(Topic::has_strict_keys));
+        if strict.all(is_explained) { Ok(()) } else { Err(BadEntry::MisplacedKey) }
+    }
 }

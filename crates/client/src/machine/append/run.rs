@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use sennit_wire::{
     Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, ProducerBatch, RecordSequence, Refusal, RunHeader,
-    RunOffset, Sequence, Shard, Stamp, Time, checksum64, gcd, put_batch_entry_prefix,
+    RunOffset, Sequence, Shard, Stamp, Time, batch_entries, checksum64, gcd, put_batch_entry_prefix,
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
@@ -17,6 +17,8 @@ use super::{Batch, NoRoom, Pending};
 use super::{Destination, KeySpread, PlacedBy};
 use crate::machine::Topic;
 use crate::machine::{ClientCore, SessionState};
+use crate::metadata::split_payload;
+use crate::rich_entry::Decoded;
 use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry};
 
 /// The room that a run takes beyond its entries.
@@ -45,10 +47,20 @@ pub(crate) struct RunTerms {
     /// As in [`KeySpread`].
     spread: u32,
     unless_repeat: Option<Refusal>,
+    /// Whether its caller has left it to the client to check its keys.
+    has_unnoted_keys: bool,
+}
+
+impl RunTerms {
+    /// The keys that the client must check, among the run's encoded entries.
+    pub(crate) fn unnoted_keys(self, encoded: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let entries = batch_entries(if self.has_unnoted_keys { encoded } else { &[] }).flatten();
+        entries.filter_map(|(_, payload)| Decoded::new(split_payload(payload).ok()?.0).key)
+    }
 }
 
 impl Run {
-    /// Its entries go to this shard whatever their keys are.
+    /// Its entries go to this shard. On a strict topic, the run is [refused](BadEntry::MisplacedKey) if a key belongs on another.
     pub fn new(shard: impl Into<Shard>) -> Self {
         Self::with_capacity(shard, 0)
     }
@@ -142,6 +154,7 @@ impl Run {
     #[must_use]
     pub fn note_key(&mut self, topic: &Topic, key: impl AsRef<[u8]>) -> bool {
         let (hash, number) = (topic.key_hash().of(key.as_ref()), self.header.shard.number());
+        self.terms.has_unnoted_keys = false;
         self.terms.spread = gcd(hash.abs_diff(number), self.terms.spread);
         !topic.has_strict_keys() || topic.may_have_placed(hash, number)
     }
@@ -149,6 +162,7 @@ impl Run {
     /// Returns false, and adds nothing, if the run would then have more than 1 MiB or 65,536 entries. An empty run takes
     /// an entry of any size. So the same entries are always cut into the same runs.
     pub fn push(&mut self, entry: &impl AsEntry) -> Result<bool, BadEntry> {
+        self.terms.has_unnoted_keys |= entry.routing_key().is_some() && self.header.shard.topic().is_some();
         // This spares each of a Kafka producer's records an allocation and a copy.
         if let Some(rich) = entry.as_rich().filter(|_| self.header.shard.topic().is_some()) {
             rich.validate()?;
@@ -270,7 +284,7 @@ impl ClientCore {
         now: Time,
         session: &SessionState,
         (header, encoded): (RunHeader, &Bytes),
-        RunTerms { placed_by, spread, unless_repeat }: RunTerms,
+        RunTerms { placed_by, spread, unless_repeat, .. }: RunTerms,
         is_synchronous: bool,
     ) -> Result<PendingRun, NoRoom> {
         if header.entries == 0 {

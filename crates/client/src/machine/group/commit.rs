@@ -36,7 +36,7 @@ impl MemberCore {
         client: &mut ClientCore,
         result: Option<(Vec<ShardSet>, &impl AsEntry)>,
     ) -> Result<(), GroupError> {
-        let result = result.map(|(sets, entry)| CommitResult::new(sets, entry));
+        let result = result.map(|(sets, entry)| CommitResult::new(client, sets, entry));
         if self.commit.is_some() || self.committed.is_some() {
             // The caller stopped waiting for the last one, and has had no entry since. That outcome is no answer for
             // another result.
@@ -183,9 +183,10 @@ impl MemberCore {
 }
 
 impl CommitResult {
-    fn new(sets: Vec<ShardSet>, entry: &impl AsEntry) -> Self {
-        let copy = RichEntry::copy_of(entry);
-        let mistake = copy.as_ref().err().copied();
-        Self { shards: choose_destinations(sets, entry), entry: copy.unwrap_or_default(), mistake }
+    fn new(client: &ClientCore, sets: Vec<ShardSet>, entry: &impl AsEntry) -> Self {
+        let (copy, shards) = (RichEntry::copy_of(entry), choose_destinations(sets, entry));
+        let misplaced = entry.routing_key().and_then(|key| client.check_key(&shards, key).err());
+        let mistake = copy.as_ref().err().copied().or(misplaced);
+        Self { shards, entry: copy.unwrap_or_default(), mistake }
     }
 }
