@@ -178,7 +178,8 @@ class Session(_base.Session):
         """Replays shards, merged in the region's order, to their present end or with `follow` for ever.
 
         `start` is "beginning", "oldest", "end", the Stamp of the first entry, a datetime, or the bookmark of an
-        earlier reader of the same shards. In its place, `last` starts with the last so many entries.
+        earlier reader of the same shards. In its place, `last` starts with the last so many entries,
+        and is refused in a read by key.
         "beginning", the default, raises Trimmed if retention has dropped any entries; "oldest" takes what is left.
         """
         return Reader(self._native.read(shards, _base.start_text(start), last, follow).wait())

@@ -382,6 +382,10 @@ pub enum ReadError {
     MisplacedOffset,
     #[error("the topic is lax, so a key's entries may be on any shard; read the whole topic")]
     LaxKeys,
+    #[error(
+        "a read by key gives other keys' entries too, so its last entries may not be that key's; start earlier, and keep the entries that you want"
+    )]
+    LastOfKey,
     #[error("the token does not grant reading these shards")]
     Forbidden,
     #[error("the nodes no longer accept the token; get a new one")]

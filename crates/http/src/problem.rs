@@ -241,6 +241,7 @@ impl From<ReadError> for Problem {
             | ReadError::ForeignOffset(_)
             | ReadError::MisplacedOffset
             | ReadError::LaxKeys
+            | ReadError::LastOfKey
             | ReadError::Uncounted(_)
             | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             ReadError::Deleted(_) => (StatusCode::GONE, "deleted"),

@@ -2,8 +2,8 @@
 
 use reqwest::Method;
 use sennit::{
-    AppendError, BadConditions, BadEntry, Conditions, NewEntry, NewTopic, Refused, RichEntry, Run, ShardSet,
-    Start, Until,
+    AppendError, BadConditions, BadEntry, Conditions, NewEntry, NewTopic, ReadError, Refused, RichEntry, Run,
+    ShardSet, Start, Until,
 };
 
 use crate::fixture::Fixture;
@@ -144,4 +144,22 @@ async fn an_entry_that_a_read_by_its_key_would_lack_is_refused() {
         }
         assert_eq!(read, stamps);
     }
+}
+
+/// BUG-4103.
+#[tokio::test]
+async fn the_last_entries_of_a_key_are_never_another_keys() {
+    let fixture = Fixture::plain(&[("east", 3)]).started();
+    let (port, client) = (Port::ready(&fixture, "east-1").await, fixture.client("east", "").await);
+    let (balances, session) = (client.create_topic("balances", 1).await.unwrap(), client.session());
+    for key in ["ann", "bob"] {
+        session.append(&balances, NewEntry::new("10").key(key)).await.unwrap();
+    }
+    for path in ["read", "follow"] {
+        let refusal = complaint(port.get(&format!("/v1/{path}?topic=balances&key=ann&last=1"))).await;
+        assert!(refusal.contains("other keys' entries"), "{refusal}");
+    }
+    let read = session.read([balances.key("ann")], Start::Last(1), Until::End).await;
+    assert_eq!(read.err(), Some(ReadError::LastOfKey));
+    assert_eq!(success(port.get("/v1/read?topic=balances&last=1")).await["entries"][0]["key"], "bob");
 }

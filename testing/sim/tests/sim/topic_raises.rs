@@ -783,7 +783,7 @@ fn an_append_to_many_keys_goes_on_after_a_raise_and_any_retry_gets_its_stamp() {
     shop.run(WEST, async move |client, topic| {
         let all = read(&client, &topic, Start::Beginning).await;
         assert!(all.len() == 3 && all[2].stamp == wide && all[2].shards().len() > 48);
-        assert_eq!(read(&client, topic.key("seller-63"), Start::Last(1)).await[0].stamp, wide);
+        assert_eq!(read(&client, topic.key("seller-63"), Start::Beginning).await.last().unwrap().stamp, wide);
     });
     shop.world.finish();
 }
