@@ -7,7 +7,7 @@ use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Query;
 use axum::http::{HeaderMap, Uri};
 use http_body_util::LengthLimitError;
-use sennit::{Conditions, Refusal, WithMetadata};
+use sennit::{AppendError, Conditions, Refusal, Session, WithMetadata};
 use sennit_gateway::Permit;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -66,6 +66,7 @@ pub async fn append(
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let conditions = session.client().resolve_conditions(conditions, &tags_on, &guards_on).await?;
         let (data, _permit) = read_body(&caller, body, key.is_some()).await?;
+        follow_region(&session, context.as_deref()).await?;
         let (session, _departure) = caller.attend(session);
         let data = WithMetadata(&data, &metadata);
         let stamp = match (key, &shards[..]) {
@@ -76,6 +77,16 @@ pub async fn append(
         Ok(Json(json!({ "stamp": stamp.to_string(), "context": session.context().to_string() })))
     };
     attempt.await.map_err(|problem: Problem| problem.of_append(key.is_some()))
+}
+
+/// A caller that gives no context may have read anything, at any node. So its append waits for a
+/// [barrier](sennit::Client::barrier), and follows all that the region has acknowledged or delivered. Call this once the whole
+/// body is in, since the caller may have read while it was sending that.
+pub async fn follow_region(session: &Session, context: Option<&str>) -> Result<(), AppendError> {
+    match context {
+        Some(_) => Ok(()),
+        None => session.client().barrier().await.map(drop),
+    }
 }
 
 pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {

@@ -9,7 +9,7 @@ use sennit::{Stamp, text};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::append::{read_up_to, reserve};
+use crate::append::{follow_region, read_up_to, reserve};
 use crate::caller::HttpCaller;
 use crate::fields::parse_key;
 use crate::problem::Problem;
@@ -64,6 +64,7 @@ pub async fn append(
         let _permit = reserve(&caller, 2 * bytes + overhead).await?;
         let entries =
             parse(&read_up_to(&caller, body, MAX_BODY_BYTES as usize).await?.ok_or_else(too_large)?)?;
+        follow_region(&session, context.as_deref()).await?;
         let (session, _departure) = caller.attend(session);
         let appended = session.append_batch(key.as_ref(), shards, &entries).await;
         let stamps = appended.map_err(|error| Problem::of_batch(error, key.is_some()))?;

@@ -368,6 +368,7 @@ pub async fn commit(
     hosted.session.follow(&seen).await?;
     let outcome = match shards {
         Some(shards) => {
+            append::follow_region(&hosted.session, context.as_deref()).await.map_err(GroupError::Append)?;
             hosted.member.commit_with(shards, entry).await.map(|stamp| json!({ "stamp": stamp.to_string() }))
         }
         None => hosted.member.commit().await.map(|()| json!({})),

@@ -3,7 +3,7 @@
 use reqwest::Method;
 use sennit::{
     AppendError, BadConditions, BadEntry, Conditions, NewEntry, NewTopic, ReadError, Refused, RichEntry, Run,
-    ShardSet, Start, Until,
+    ShardSet, Stamp, Start, Until,
 };
 
 use crate::fixture::Fixture;
@@ -162,4 +162,24 @@ async fn the_last_entries_of_a_key_are_never_another_keys() {
     let read = session.read([balances.key("ann")], Start::Last(1), Until::End).await;
     assert_eq!(read.err(), Some(ReadError::LastOfKey));
     assert_eq!(success(port.get("/v1/read?topic=balances&last=1")).await["entries"][0]["key"], "bob");
+}
+
+/// BUG-4104. Each node has a client of its own, and each lane a clock, which shard 0's entries drive ahead.
+#[tokio::test]
+async fn an_append_with_no_context_follows_what_was_read_through_another_node() {
+    let fixture = Fixture::plain(&[("east", 3)]).started();
+    let (reader, writer) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "east-2").await);
+    let session = fixture.client("east", "").await.session();
+    let stamp = |text: &serde_json::Value| text.as_str().unwrap().parse::<Stamp>().unwrap();
+    for round in 0..40 {
+        session.append_batch(None, [0], &["order"; 100]).await.unwrap();
+        let order = stamp(&success(reader.get("/v1/read?shards=0&last=1")).await["entries"][0]["stamp"]);
+        let payment = if round % 2 == 0 {
+            stamp(&success(writer.append("shards=1", "payment")).await["stamp"])
+        } else {
+            let batch = writer.request(Method::POST, "/v1/append/batch?shards=1");
+            stamp(&success(batch.body(r#"{"data": "payment"}"#)).await["stamps"][0])
+        };
+        assert!(order < payment, "round {round}: the payment at {payment} precedes its order at {order}");
+    }
 }
