@@ -20,7 +20,8 @@ def connect(
     timeout: float = 30,
     connect_timeout: float = 5,
 ) -> Client:
-    """Connects to one region: by default that of the URL's first node, or the first in the cluster file.
+    """Connects to one region: by default that of the URL's first node. If a cluster file has several, name one,
+    unless it is that of `sennit dev`.
 
     `cluster` is a URL such as "sennit://10.0.1.1:7400?authority=authority.pem", or a cluster file. It is by
     default $SENNIT_CLUSTER, else .sennit/cluster.toml. `token` is by default $SENNIT_TOKEN. `timeout` is how

@@ -243,7 +243,7 @@ impl Admin {
                  open a node's data nor join, so the upgrade cannot be rolled back"
             ))?;
             // One node is enough, since every message between nodes carries the version.
-            let client = &clients[usize::from(target.origin(&target.cluster()?)?.0)];
+            let client = &clients[usize::from(target.any_origin()?.0)];
             client.order(AdminCommand::Finalize(version)).await?;
         }
         let deadline = Instant::now() + ADMIN_TIMEOUT;

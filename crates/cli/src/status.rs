@@ -71,7 +71,7 @@ pub async fn wait_for_health(
         progress.report("waiting for the cluster to start".into());
         sleep(POLL_EVERY).await;
     }
-    target.origin(&target.cluster()?)?;
+    target.any_origin()?;
     let (clients, mut first_answered) = (target.start_all()?, None);
     let bucket_wait = bucket_wait.unwrap_or(sennit::Status::CHECK_TIMEOUT);
     loop {
@@ -113,7 +113,7 @@ fn region_being_founded(target: &Target) -> Option<String> {
 
 /// Nodes that turn us away look the same as dead ones, so ask whether that is what happened.
 async fn explain_silence(target: &Target) -> anyhow::Result<()> {
-    let options = target.options(target.origin(&target.cluster()?)?)?;
+    let options = target.options(target.any_origin()?)?;
     match Client::connect(options.connect_timeout(Duration::from_millis(500))).await {
         Err(error @ (ConnectError::Rejected { .. } | ConnectError::Untrusted { .. })) => Err(error.into()),
         _ => Ok(()),

@@ -23,7 +23,7 @@ pub struct Target {
     /// A cluster file, or sennit://HOST:PORT,…?authority=FILE [default: $SENNIT_CLUSTER, else .sennit/cluster.toml]
     #[arg(long, global = true, value_name = "FILE|URL")]
     pub cluster: Option<PathBuf>,
-    /// The region to talk to [default: that of the URL's first node, or the file's first]
+    /// The region to talk to [default: that of the URL's first node, the file's only one, or the first of `sennit dev`]
     #[arg(long, global = true, value_name = "NAME")]
     pub region: Option<String>,
     /// The client token, if the cluster wants one
@@ -89,11 +89,23 @@ impl Target {
         }
     }
 
-    /// The region that was asked for, or else that of the URL's first node, or else the first.
+    /// The region that was asked for, or else the [default](ClientOptions::region), if there is one.
     pub fn origin(&self, cluster: &Cluster) -> anyhow::Result<Origin> {
         match &self.region {
             Some(name) => origin_named(cluster, name),
-            None => self.discovered()?.origin().map_err(Exit::usage),
+            None => self.discovered()?.origin().map_err(|error| match error {
+                ConnectError::NoRegion { .. } => Exit::usage(format!("{error}; add --region NAME")),
+                _ => Exit::usage(error),
+            }),
+        }
+    }
+
+    /// The same, for a command that acts on the whole cluster. Any region will do, so none need be named.
+    pub fn any_origin(&self) -> anyhow::Result<Origin> {
+        let cluster = self.cluster()?;
+        match self.discovered()?.origin() {
+            Err(ConnectError::NoRegion { .. }) => Ok(Origin(0)),
+            _ => self.origin(&cluster),
         }
     }
 

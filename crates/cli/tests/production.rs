@@ -205,12 +205,18 @@ fn a_cluster_file_that_swaps_two_other_regions_is_refused() {
     }
     site.write("east-1/cluster.toml", &site.read("cluster.toml"));
     site.spawn(":", File::create(site.folder.path().join("log")).unwrap().into());
-    eventually(|| site.run(&site.admin, "append --shard 0 x").status.success().then_some(()));
+    eventually(|| site.run(&site.admin, "append --region east --shard 0 x").status.success().then_some(()));
+    let output = site.run(&site.admin, "append --shard 0 x");
+    assert_eq!(output.status.code(), Some(2), "BUG-4105: {output:?}");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("east, central, far; add --region"),
+        "{output:?}"
+    );
 
     let mut cluster = sennit_wire::Cluster::parse(&site.read("cluster.toml")).unwrap();
     cluster.regions.swap(1, 2);
     site.write("swapped.toml", &cluster.to_toml());
-    let output = site.run(&site.admin, "read --shard 0 --cluster swapped.toml");
+    let output = site.run(&site.admin, "read --region east --shard 0 --cluster swapped.toml");
     assert!(String::from_utf8_lossy(&output.stderr).contains("the order of regions"), "{output:?}");
     assert!(
         !site
@@ -223,7 +229,7 @@ fn a_cluster_file_that_swaps_two_other_regions_is_refused() {
 
     let far = cluster.regions.remove(1);
     site.write("older.toml", &cluster.to_toml());
-    site.succeed(&site.admin, "read --shard 0 --cluster older.toml");
+    site.succeed(&site.admin, "read --region east --shard 0 --cluster older.toml");
 
     cluster.regions[1].name = "north".into();
     cluster.regions.push(far);

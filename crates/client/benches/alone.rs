@@ -152,7 +152,7 @@ async fn start_nodes() -> Cluster {
 
 /// Each client has one task, which keeps `depth` appends in flight across its sessions.
 async fn append(cluster: &Cluster, clients: usize, sessions: usize, depth: usize, each: usize) {
-    let connect = |_| Client::connect(ClientOptions::new(cluster.clone()));
+    let connect = |_| Client::connect(ClientOptions::new(cluster.clone()).region("east"));
     let (connected, began) = (try_join_all((0..clients).map(connect)).await.unwrap(), Instant::now());
     let tasks = connected.into_iter().map(|client| {
         tokio::spawn(async move {
@@ -172,7 +172,7 @@ async fn append(cluster: &Cluster, clients: usize, sessions: usize, depth: usize
 }
 
 async fn read(cluster: Cluster) {
-    let session = Client::connect(ClientOptions::new(cluster)).await.unwrap().session();
+    let session = Client::connect(ClientOptions::new(cluster).region("east")).await.unwrap().session();
     let total = (3 * u64::from(LAYOUT.lanes) * EPOCHS * RECORDS_PER_EPOCH * ENTRIES_PER_RECORD) as usize;
     let (mut seen, began) = (0, Instant::now());
     let mut reader = session.read(0..LAYOUT.shards, Start::Beginning, Until::Forever).await.unwrap();

@@ -272,6 +272,8 @@ pub enum ConnectError {
     BadCluster(String),
     #[error("there is no region called {name}; the regions are {}", known.join(", "))]
     UnknownRegion { name: String, known: Vec<String> },
+    #[error("the cluster has several regions, so name the one to use: {}", known.join(", "))]
+    NoRegion { known: Vec<String> },
     #[error("{node} turned the client away: {rejection}")]
     Rejected { node: String, rejection: Rejection },
     #[error("TLS with {node} failed: {reason}; check the authority, and the node's name")]

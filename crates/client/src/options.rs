@@ -26,6 +26,10 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// The file that `sennit dev` keeps beside its cluster file, and that no other cluster's folder has.
+    #[doc(hidden)]
+    pub const DEV_FILE: &str = "shape.toml";
+
     pub fn new(cluster: Cluster) -> Self {
         Self::with_source(Some(cluster), None)
     }
@@ -57,7 +61,9 @@ impl ClientOptions {
         })?;
         let mut cluster = Cluster::parse(&text).map_err(|error| unreadable(error.0))?;
         cluster.authority = cluster.authority.map(|authority| path.with_file_name("").join(authority));
-        Ok(Self::new(cluster))
+        let is_dev = path.with_file_name(Self::DEV_FILE).exists();
+        let region = cluster.regions.first().filter(|_| is_dev).map(|first| first.name.clone());
+        Ok(Self { region, ..Self::new(cluster) })
     }
 
     /// Takes a [URL](ClusterUrl), such as `sennit://10.0.1.1:7400,10.0.1.2:7400?authority=authority.pem`.
@@ -96,8 +102,8 @@ impl ClientOptions {
         self.cluster.as_ref()
     }
 
-    /// The region to append and read in. The default is that of the URL's first node, or the first in
-    /// the cluster file.
+    /// The region to append and read in. A URL's default is that of its first node. A cluster file with several
+    /// regions has no default, unless it is in the folder of `sennit dev`, whose default is its first.
     pub fn region(self, name: impl Into<String>) -> Self {
         Self { region: Some(name.into()), ..self }
     }
@@ -140,11 +146,14 @@ impl ClientOptions {
     pub fn origin(&self) -> Result<Origin, ConnectError> {
         let cluster = self.cluster().ok_or(ConnectError::Undiscovered)?;
         cluster.check().map_err(|error| ConnectError::BadCluster(error.0))?;
-        let Some(name) = &self.region else { return Ok(Origin(0)) };
-        cluster.origin_named(name).ok_or_else(|| ConnectError::UnknownRegion {
-            name: name.clone(),
-            known: cluster.regions.iter().map(|region| region.name.clone()).collect(),
-        })
+        let known = || cluster.regions.iter().map(|region| region.name.clone()).collect();
+        match &self.region {
+            Some(name) => cluster
+                .origin_named(name)
+                .ok_or_else(|| ConnectError::UnknownRegion { name: name.clone(), known: known() }),
+            None if cluster.regions.len() == 1 => Ok(Origin(0)),
+            None => Err(ConnectError::NoRegion { known: known() }),
+        }
     }
 
     pub(crate) fn seeds(&self) -> Vec<(String, String)> {

@@ -7,10 +7,10 @@ from secure_cluster import CONTROL, Cluster, Kafka, batch, main, record
 
 def case(folder):
     cluster = Cluster(folder, {"east": 3, "far": 3}, flags=("--lanes", 18))
-    cluster.must("topic", "create", "orders", "--shards", 1)
+    cluster.must("--region", "east", "topic", "create", "orders", "--shards", 1)
     token = cluster.token("shop", "--append", "orders", "--read", "orders" if CONTROL else "none")
     cluster.must("append", "--region", "far", "--topic", "orders", "x")
-    while not cluster.must("read", "--topic", "orders"):
+    while not cluster.must("--region", "east", "read", "--topic", "orders"):
         time.sleep(0.1)
     connection, offsets = Kafka(cluster, "east-1", token), []
     for _ in range(5):

@@ -37,7 +37,7 @@ def case(folder):
     cluster.show("append", "--topic", "orders", "--region", "far", "--timeout", "3s", "x")
     if not is_freed:
         print(cluster.run("status").stdout)
-        cluster.show("topic", "create", "junk", "--shards", 1, "--timeout", "3s")
+        cluster.show("--region", "east", "topic", "create", "junk", "--shards", 1, "--timeout", "3s")
         cluster.show("topic", "delete", "junk", "--yes", "--region", "far")
         say("after deleting it in far too:", wait_until(has_caught_up, 40))
     return ["far is still full and behind, 60 s after the deletion"] * (not is_freed)

@@ -15,8 +15,8 @@ QUOTA = '[storage]\nmax_bytes = "128MiB"'
 
 def case(folder):
     cluster = Cluster(folder, {"east": 3, "far": 3}, "--retain-age", "7d", config=QUOTA).deploy()
-    cluster.must("topic", "create", "orders", "--shards", 2)
-    cluster.must("append", "--topic", "orders", input="".join(f"{number}\n" for number in range(2000)))
+    cluster.must("--region", "east", "topic", "create", "orders", "--shards", 2)
+    cluster.must("--region", "east", "append", "--topic", "orders", input="".join(f"{number}\n" for number in range(2000)))
 
     def consumer(group):
         return Consumer({
@@ -50,7 +50,7 @@ def case(folder):
 
     background(fill)
     time.sleep(15)
-    say("an append:", cluster.run("append", "--shard", 3, "x").stderr.strip() or "stored")
+    say("an append:", cluster.run("--region", "east", "append", "--shard", 3, "x").stderr.strip() or "stored")
     new, second, assigned = consumer("new"), consumer("running"), consumer("assigned")
     new.subscribe(["orders"])
     second.subscribe(["orders"])

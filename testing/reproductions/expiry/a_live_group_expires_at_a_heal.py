@@ -23,7 +23,7 @@ def case(folder):
     topic, done, faults = east.create_topic("orders", 2), [], []
 
     def start_member():
-        member = subprocess.Popen(cluster.command("read", "--topic", "orders", "--group", "billing", "--follow"), stdout=subprocess.PIPE, text=True)
+        member = subprocess.Popen(cluster.command("--region", "east", "read", "--topic", "orders", "--group", "billing", "--follow"), stdout=subprocess.PIPE, text=True)
         children.append(member)
         background(lambda: [done.append(line) for line in member.stdout])
         return member
@@ -62,7 +62,7 @@ def case(folder):
         east.session().append(topic, f"after {number}")
     if not wait_until(lambda: len(done) == 20, 15):
         faults.append(f"the restarted member got {len(done) - 10} of 10 later entries, and its exit status is {member.poll()}")
-    cluster.show("group", "describe", "billing")
+    cluster.show("--region", "east", "group", "describe", "billing")
     return faults
 
 

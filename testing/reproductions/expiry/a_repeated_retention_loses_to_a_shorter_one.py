@@ -9,8 +9,8 @@ from expiry_rig import CONTROL, Cluster, main, say, wait_until
 
 def case(folder):
     cluster = Cluster(folder, {"east": 3, "far": 3}).deploy()
-    cluster.must("topic", "create", "ledger", "--shards", 4, "--retain", "30d" if CONTROL else "forever")
-    cluster.must("append", "--topic", "ledger", input="".join(f"deposit {n}\n" for n in range(100)))
+    cluster.must("--region", "east", "topic", "create", "ledger", "--shards", 4, "--retain", "30d" if CONTROL else "forever")
+    cluster.must("--region", "east", "append", "--topic", "ledger", input="".join(f"deposit {n}\n" for n in range(100)))
     def left(region):
         return len(cluster.run("--region", region, "read", "--topic", "ledger", "--from", "oldest").stdout.splitlines())
     assert wait_until(lambda: left("far") == 100, 30)

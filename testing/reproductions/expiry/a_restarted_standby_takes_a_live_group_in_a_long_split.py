@@ -14,10 +14,10 @@ def case(folder):
     import sennit
 
     cluster = Cluster(folder, {"east": 3, "far": 3}, "--retain-age", "20s").deploy()
-    cluster.must("topic", "create", "orders", "--shards", 4)
-    cluster.must("topic", "create", "invoices", "--shards", 1, "--retain", "forever")
-    cluster.must("read", "--topic", "orders", "--group", "billing")
-    cluster.must("group", "reset", "billing", "--to", "end")
+    cluster.must("--region", "east", "topic", "create", "orders", "--shards", 4)
+    cluster.must("--region", "east", "topic", "create", "invoices", "--shards", 1, "--retain", "forever")
+    cluster.must("--region", "east", "read", "--topic", "orders", "--group", "billing")
+    cluster.must("--region", "east", "group", "reset", "billing", "--to", "end")
 
     def bill(region, stop):
         client = cluster.connect(region)
@@ -54,7 +54,7 @@ def case(folder):
         return Counter(order for it in east.session().read(east.topic("invoices")) for order in it.data.split())
     assert wait_until(lambda: len(invoiced()) == 50, 60)
     time.sleep(8)
-    say(cluster.run("status").stdout.split("\ngroups\n")[-1], cluster.run("group", "describe", "billing").stdout)
+    say(cluster.run("status").stdout.split("\ngroups\n")[-1], cluster.run("--region", "east", "group", "describe", "billing").stdout)
     twice = sum(count > 1 for count in invoiced().values())
     return [f"{twice} of 50 orders were invoiced twice"] if twice else []
 

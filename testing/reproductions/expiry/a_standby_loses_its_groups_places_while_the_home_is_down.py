@@ -14,7 +14,7 @@ def case(folder):
     cluster = Cluster(folder, {"east": 3, "far": 3}, "--retain-age", "20s").deploy()
     east, far = cluster.connect("east"), cluster.connect("far")
     worker = east.session().join_group("billing", east.create_topic("orders", 4))
-    cluster.must("append", "--topic", "orders", "first")
+    cluster.must("--region", "east", "append", "--topic", "orders", "first")
     next(worker), worker.commit()
     orders, billed = far.create_topic("orders", 4), []
     standby = far.session().join_group("billing", orders)

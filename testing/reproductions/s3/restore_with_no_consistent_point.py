@@ -34,7 +34,7 @@ def case(folder):
     faults = []
     for wait in (0, 5):
         time.sleep(wait)
-        reads = [new.run("read", "--shard", shard, "--from", "oldest") for shard in (0, 1)]
+        reads = [new.run("--region", "east", "read", "--shard", shard, "--from", "oldest") for shard in (0, 1)]
         counts = [(it.returncode, it.stdout.count("move"), it.stdout.count("later")) for it in reads]
         say("each shard's exit status, moves and later entries:", counts)
         faults += [f"the two shards of the atomic appends have {counts}"] * (counts[0][1] != counts[1][1])

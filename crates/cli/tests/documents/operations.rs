@@ -49,7 +49,10 @@ impl Operator {
         self.terminal.run(&recipe.replace("|| break", "|| exit"));
         self.terminal.profile.extend(recipe.split_inclusive('\n').filter(|line| line.starts_with("export ")));
         self.recipes_done += 1;
-        self.terminal.run(&format!("sennit append --shard 1 'recipe {}' --context seen", self.recipes_done));
+        self.terminal.run(&format!(
+            "sennit append --region east --shard 1 'recipe {}' --context seen",
+            self.recipes_done
+        ));
     }
 
     fn suffer(&self, mishap: &str, nodes: &str) {

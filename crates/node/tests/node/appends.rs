@@ -2,9 +2,10 @@
 
 use reqwest::Method;
 use sennit::{
-    AppendError, BadConditions, BadEntry, Conditions, NewEntry, NewTopic, ReadError, Refused, RichEntry, Run,
-    ShardSet, Stamp, Start, Until,
+    AppendError, BadConditions, BadEntry, Client, ClientOptions, Conditions, ConnectError, NewEntry,
+    NewTopic, Origin, ReadError, Refused, RichEntry, Run, ShardSet, Stamp, Start, Until,
 };
+use sennit_node::provision::CLUSTER_FILE;
 
 use crate::fixture::Fixture;
 use crate::http::{Port, answer, success};
@@ -182,4 +183,17 @@ async fn an_append_with_no_context_follows_what_was_read_through_another_node() 
         };
         assert!(order < payment, "round {round}: the payment at {payment} precedes its order at {order}");
     }
+}
+
+/// BUG-4105.
+#[tokio::test]
+async fn a_client_must_name_one_of_several_regions() {
+    let several = Fixture::plain(&[("east", 3), ("far", 3)]);
+    let options = |fixture: &Fixture| ClientOptions::from_file(fixture.path(CLUSTER_FILE)).unwrap();
+    for options in [options(&several), ClientOptions::new(several.cluster.clone())] {
+        assert_eq!(options.clone().region("far").origin().unwrap(), Origin(1));
+        let error = Client::connect(options).await.unwrap_err();
+        assert!(matches!(&error, ConnectError::NoRegion { known } if known == &["east", "far"]), "{error}");
+    }
+    assert_eq!(options(&Fixture::plain(&[("east", 3)])).origin().unwrap(), Origin(0));
 }

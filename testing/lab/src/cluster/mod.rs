@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! DIR/cluster.toml        what clients read
-//! DIR/shape.toml          what the folder was made for
+//! DIR/shape.toml          what the folder was made for; it gives clients a default region
 //! DIR/east.unfounded      only until east has been founded
 //! DIR/east-1/node.toml    brought up to date at each start, keeping any edits
 //! DIR/east-1/node.log

@@ -172,7 +172,7 @@ pub(super) fn check_region_name(name: &str) -> Result<(), ClusterError> {
 }
 
 impl Shape {
-    const FILE: &str = "shape.toml";
+    const FILE: &str = sennit::ClientOptions::DEV_FILE;
 
     fn read(dir: &Path) -> Result<Option<Self>, ClusterError> {
         let path = dir.join(Self::FILE);
