@@ -51,3 +51,32 @@ def test_every_use_of_a_key_as_a_number_fails(client, shard):
         with pytest.raises(TypeError, match="TopicKey"):
             use()
     assert repr(key) == f"TopicKey('{bank.name}', b'ann')"
+
+
+def test_nothing_that_is_asked_of_a_key_is_dropped(client, shard):
+    """BUG-4100 to BUG-4103."""
+    session, bank = client.session(), client.create_topic(f"strict-{shard}", 8)
+    ann, bob = bank.key("ann"), bank.key("bob")
+    with pytest.raises(ValueError, match="reserved"):
+        session.append(bank, "x", headers={"sennit.update": "@ann"})
+    with pytest.raises(sennit.Refused, match="does not belong"):
+        session.append(bob, "x", key="ann")
+    with pytest.raises(sennit.ReadError, match="other keys"):
+        session.read(ann, last=1)
+
+    reader = session.read(bank)
+    assert list(reader) == []
+    fence = {"key": "ann", "guard": (bob, "bob"), "unless_changed": reader.bookmark}
+    session.append([ann, bob], "fenced", **fence)
+    session.append(bank, "mine", key="bob", tag="bob")
+    with pytest.raises(sennit.Conflict):
+        session.append([ann, bob], "late", **fence)
+
+
+def test_only_the_folder_of_dev_has_a_default_region(cluster, tmp_path):
+    """BUG-4105."""
+    copy = tmp_path / "cluster.toml"
+    copy.write_text(cluster.file.read_text())
+    with pytest.raises(sennit.ConnectError, match="name the one to use: east, far"):
+        sennit.connect(copy)
+    assert [sennit.connect(copy, region="far").region, cluster.connect().region] == ["far", "east"]

@@ -6,6 +6,7 @@ use sennit::{
     NewTopic, Origin, ReadError, Refused, RichEntry, Run, ShardSet, Stamp, Start, Until,
 };
 use sennit_node::provision::CLUSTER_FILE;
+use sennit_wire::{Bookmark, BookmarkPart};
 
 use crate::fixture::Fixture;
 use crate::http::{Port, answer, success};
@@ -118,7 +119,7 @@ async fn an_entry_that_a_read_by_its_key_would_lack_is_refused() {
         session.append_run(run).await.unwrap_err(),
         writer.append(1, [bobs], entry()).await.unwrap_err(),
     ];
-    assert_eq!(errors, [AppendError::from(BadEntry::KeyElsewhere); 7]);
+    assert_eq!(errors, [AppendError::from(BadEntry::MisplacedKey); 7]);
     keyless.await.unwrap();
     let mut member = session.join_group("copy", &orders, Default::default()).await.unwrap();
     member.next().await.unwrap().unwrap();
@@ -165,17 +166,24 @@ async fn the_last_entries_of_a_key_are_never_another_keys() {
     assert_eq!(success(port.get("/v1/read?topic=balances&last=1")).await["entries"][0]["key"], "bob");
 }
 
-/// BUG-4104. Each node has a client of its own, and each lane a clock, which shard 0's entries drive ahead.
+/// BUG-4104. Lanes' clocks follow time, which would hide a missing barrier. But a head goes a little ahead on a client's
+/// word, so each order has a guard whose bookmark puts its lane 0.2 s ahead of the payment's.
 #[tokio::test]
 async fn an_append_with_no_context_follows_what_was_read_through_another_node() {
+    const LEAD_TICKS: u64 = 3_000_000;
     let fixture = Fixture::plain(&[("east", 3)]).started();
     let (reader, writer) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "east-2").await);
     let session = fixture.client("east", "").await.session();
     let stamp = |text: &serde_json::Value| text.as_str().unwrap().parse::<Stamp>().unwrap();
-    for round in 0..40 {
-        session.append_batch(None, [0], &["order"; 100]).await.unwrap();
-        let order = stamp(&success(reader.get("/v1/read?shards=0&last=1")).await["entries"][0]["stamp"]);
-        let payment = if round % 2 == 0 {
+    let mut payment = stamp(&success(writer.append("shards=1", "payment")).await["stamp"]);
+    for round in 0..4 {
+        let mut ahead = BookmarkPart { shards: vec![(0.into(), 0.into())], ..BookmarkPart::default() };
+        ahead.began[Origin(0)] = payment.plus(LEAD_TICKS);
+        let guard = Conditions::new().guard("none").unless_changed(&Bookmark::new(fixture.cluster.id, ahead));
+        session.append_if([0], "order", &guard).await.unwrap();
+
+        let order = stamp(&success(reader.get("/v1/read?shards=0")).await["entries"][round]["stamp"]);
+        payment = if round % 2 == 0 {
             stamp(&success(writer.append("shards=1", "payment")).await["stamp"])
         } else {
             let batch = writer.request(Method::POST, "/v1/append/batch?shards=1");
