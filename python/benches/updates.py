@@ -32,7 +32,7 @@ def report(callers: str, updates: int, counts: Counts, began: float) -> None:
 
 def from_threads(threads: int) -> None:
     client, name = sennit.connect(), f"bench-{uuid.uuid4()}"
-    machine = client.session().state_machine(name, client.create_topic(name, 8), Counts(), apply)
+    machine = client.session().state_machine(name, client.create_topic(name, 8), Counts(), apply, home=client.region)
     began = time.monotonic()
 
     def work(_: int) -> int:
@@ -47,7 +47,7 @@ def from_threads(threads: int) -> None:
 
 async def from_tasks(tasks: int) -> None:
     client, name = await sennit.aio.connect(), f"bench-{uuid.uuid4()}"
-    machine = await client.session().state_machine(name, await client.create_topic(name, 8), Counts(), apply)
+    machine = await client.session().state_machine(name, await client.create_topic(name, 8), Counts(), apply, home=client.region)
     began = time.monotonic()
 
     async def work() -> int:

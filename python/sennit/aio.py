@@ -240,14 +240,17 @@ class Session(_base.Session):
         initial: State,
         apply: Callable[[State, Entry], None],
         *,
+        home: str | None = None,
+        commutes: bool = False,
+        owner: Callable[[State, bytes], str] | None = None,
         snapshot_every: int | None = 10_000,
         trim: bool = False,
         encode: Callable[[State], Data] = _base.to_json,
         decode: Callable[[bytes], State] = json.loads,
     ) -> StateMachine[State]:
         """Restores some state, and applies the rest of the topic. See `sennit.Session.state_machine`."""
-        application = (initial, apply, encode, decode)
-        return StateMachine(await _finish(self._native.state_machine(name, topic, application, snapshot_every, trim)))
+        application, declaration = (initial, apply, encode, decode), (home, commutes, owner)
+        return StateMachine(await _finish(self._native.state_machine(name, topic, application, snapshot_every, trim, declaration)))
 
     async def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""

@@ -243,6 +243,9 @@ class Session(_base.Session):
         initial: State,
         apply: Callable[[State, Entry], None],
         *,
+        home: str | None = None,
+        commutes: bool = False,
+        owner: Callable[[State, bytes], str] | None = None,
         snapshot_every: int | None = 10_000,
         trim: bool = False,
         encode: Callable[[State], Data] = _base.to_json,
@@ -253,9 +256,13 @@ class Session(_base.Session):
         `apply` changes the state in place. If it raises, so does the call, and the next call restores again.
         A snapshot is saved in the background after `snapshot_every` entries or more, and with None never.
         With `trim`, the topic is trimmed in this region behind older snapshots, for all of its readers.
+
+        In a cluster of several regions, updates are refused unless every replica that makes them declares one of these:
+        `home`, the only region that makes any; `owner`, which names the only region for a key, given the state and the
+        key; or `commutes`, if concurrent updates give the same state in any order, and rely on nothing that another changes.
         """
-        application = (initial, apply, encode, decode)
-        return StateMachine(self._native.state_machine(name, topic, application, snapshot_every, trim).wait())
+        application, declaration = (initial, apply, encode, decode), (home, commutes, owner)
+        return StateMachine(self._native.state_machine(name, topic, application, snapshot_every, trim, declaration).wait())
 
     def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
@@ -442,8 +449,8 @@ class StateMachine(_base.StateMachine[State]):
         """Catches up, asks `decide` for an entry, and appends that unless one of `keys` has changed meanwhile.
 
         If one has, it catches up and asks again. `decide` must not change the state. To append nothing, it returns
-        None, and so does this, or it raises. `keys` must name all that it relies on, and each needs one region that
-        decides on it. At most one entry is appended. After OutcomeUnknown, Ctrl-C or an exception from `apply` or
+        None, and so does this, or it raises. `keys` must name all that it relies on. It raises NotOwner if another
+        region must decide. At most one entry is appended. After OutcomeUnknown, Ctrl-C or an exception from `apply` or
         `decode`, that one may have been.
         """
         return self._native.update(_base.key_list(keys), decide).wait()

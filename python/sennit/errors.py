@@ -35,6 +35,14 @@ class Conflict(Refused):
         self.conflict = conflict
 
 
+class NotOwner(Refused):
+    """A state machine's update belongs to another region, which is its home or owns one of its keys. `region` names that."""
+
+    def __init__(self, message: str, region: str = "") -> None:
+        super().__init__(message)
+        self.region = region
+
+
 class OutcomeUnknown(SennitError):
     """The append may be in the log, now or later. Repeat it only under its key or its writer's number.
 

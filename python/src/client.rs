@@ -14,7 +14,7 @@ use crate::error::{self, ConnectError, ContextError, WriterError};
 use crate::group::{self, Member};
 use crate::reader::Reader;
 use crate::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
-use crate::state_machine::{Application, StateMachine};
+use crate::state_machine::{Application, Declaration, StateMachine};
 use crate::task::{Exclusive, Task, Threads};
 use crate::topic::Topic;
 use crate::value::{Data, Number, Seconds, Shards, Stamp, conditions, new_entry, parse};
@@ -300,10 +300,11 @@ impl Session {
         application: Application,
         snapshot_every: Option<u64>,
         trim: bool,
+        declaration: Declaration,
     ) -> PyResult<Task> {
         let (session, topic, options) =
             (self.0.clone(), topic.0.clone(), StateOptions { snapshot_every, trim });
-        self.1.task(StateMachine::open(session, name, topic, application, options, self.1))
+        self.1.task(StateMachine::open(session, name, topic, application, options, declaration, self.1))
     }
 
     fn context(&self) -> PyResult<String> {

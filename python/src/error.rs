@@ -13,6 +13,7 @@ import_exception!(sennit.errors, ContextError);
 import_exception!(sennit.errors, Fenced);
 import_exception!(sennit.errors, GroupError);
 import_exception!(sennit.errors, KeyReused);
+import_exception!(sennit.errors, NotOwner);
 import_exception!(sennit.errors, OutcomeUnknown);
 import_exception!(sennit.errors, ReadError);
 import_exception!(sennit.errors, Refused);
@@ -81,6 +82,12 @@ pub fn from_snapshot(error: sennit::SnapshotError) -> PyErr {
 pub fn from_state(error: sennit::StateError) -> PyErr {
     match error {
         sennit::StateError::NoKeys => PyValueError::new_err(error.to_string()),
+        sennit::StateError::Undeclared | sennit::StateError::HomeUnsettled { .. } => {
+            Refused::new_err((error.to_string(), error.is_retryable()))
+        }
+        sennit::StateError::NotOwner { ref region } | sennit::StateError::OtherHome { ref region } => {
+            NotOwner::new_err((error.to_string(), region.clone()))
+        }
         sennit::StateError::Application(raised) => *raised.downcast().expect("only Python's functions fail"),
         sennit::StateError::AfterAppend { stamp, error } => {
             let raised = from_state(sennit::StateError::Application(error));

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pyo3::exceptions::{PyRuntimeError, PyTypeError};
+use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use sennit::{Functions, SharedStateMachine, StateOptions};
+use sennit::{AcrossRegions, Functions, SharedStateMachine, StateOptions};
 
 use crate::error::from_state;
 use crate::snapshot::Snapshot;
@@ -44,6 +44,21 @@ impl Shown {
 /// `initial`, `apply`, `encode` and `decode`.
 pub type Application = (Py<PyAny>, Py<PyAny>, Py<PyAny>, Py<PyAny>);
 
+/// `home`, `commutes` and `owner`.
+pub type Declaration = (Option<String>, bool, Option<Py<PyAny>>);
+
+fn across_regions(declaration: Declaration, shown: Shown) -> PyResult<Option<AcrossRegions<State>>> {
+    Ok(Some(match declaration {
+        (None, false, None) => return Ok(None),
+        (Some(region), false, None) => AcrossRegions::Home(region),
+        (None, true, None) => AcrossRegions::Commuting,
+        (None, false, Some(owner)) => AcrossRegions::Owners(Box::new(move |state, key| {
+            Ok(shown.call(|py| owner.call1(py, (state, PyBytes::new(py, key)))?.extract::<String>(py))?)
+        })),
+        _ => return Err(PyValueError::new_err("give only one of home, commutes and owner")),
+    }))
+}
+
 #[pyclass(frozen, module = "sennit._native")]
 pub struct StateMachine {
     machine: SharedStateMachine<State>,
@@ -59,10 +74,12 @@ impl StateMachine {
         topic: sennit::Topic,
         (initial, apply, encode, decode): Application,
         options: StateOptions,
+        declaration: Declaration,
         threads: Threads,
     ) -> PyResult<Self> {
         let client = session.client().clone();
         let shown = Shown(Arc::new(Mutex::new(Python::attach(|py| py.None()))));
+        let declared = across_regions(declaration, shown.clone())?;
         let [applying, encoding, decoding] = [(); 3].map(|()| shown.clone());
         let functions = Functions::<State> {
             apply: Box::new(move |state, entry| {
@@ -83,7 +100,10 @@ impl StateMachine {
             }),
         };
         let machine = sennit::StateMachine::open(&session, &name, &topic, initial, functions, options);
-        let machine = machine.await.map_err(from_state)?;
+        let mut machine = machine.await.map_err(from_state)?;
+        if let Some(declared) = declared {
+            machine = machine.across_regions(declared);
+        }
         shown.set(machine.state());
         Ok(Self { machine: machine.into_shared(), shown, client: session.client().clone(), threads })
     }

@@ -39,6 +39,17 @@ def test_a_page_runs_from_top_to_bottom(dev, page):
     exec("\n".join(snippets(page, "python")), {})
 
 
+def test_the_box_offices_sell_their_own_shows_through_a_split(dev):
+    page, cluster = {}, Cluster(Path(".sennit"))
+    exec(snippets("docs/guides/cross-region-rule.md", "python")[0], page)
+    east, far = page["BoxOffice"]("east"), page["BoxOffice"]("far")
+    assert east.hand_over("lear", "far")
+    far.session.follow(east.session.context)
+    cluster.run("fault", "split", "central", "far")
+    with cluster.split():
+        assert [office.sell(show) for office in (east, far) for show in ("hamlet", "lear")] == [True, False, False, True]
+
+
 def test_the_readme_prints_what_it_says(dev, capsys):
     (application,) = snippets("README.md", "python")
     assert len([line for line in application.splitlines() if line]) <= 10

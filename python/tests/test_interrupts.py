@@ -129,7 +129,7 @@ def test_an_update_raises_what_apply_raises_for_its_own_entry(session, orders, s
         if failures:
             raise failures.pop()
 
-    machine = session.state_machine(f"state-{shard}", orders, [], apply)
+    machine = session.state_machine(f"state-{shard}", orders, [], apply, home="east")
     failures.append(Interrupt())
     with pytest.raises(Interrupt):
         machine.update("key", lambda _: "d")

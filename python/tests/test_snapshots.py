@@ -72,7 +72,7 @@ def test_a_snapshot_that_is_unfinished_overtaken_or_mistaken_is_never_found(sess
 
 def test_racing_replicas_never_overdraw_and_a_new_one_starts_from_a_snapshot(client, name, topic):
     def replica():
-        return client.session().state_machine(name, topic, {}, add, snapshot_every=5, trim=True)
+        return client.session().state_machine(name, topic, {}, add, home="east", snapshot_every=5, trim=True)
 
     def withdraw(machine):
         return sum(machine.update("ann", lambda state: "-7" if state["ann"] >= 7 else None) is not None for _ in range(20))
@@ -81,6 +81,36 @@ def test_racing_replicas_never_overdraw_and_a_new_one_starts_from_a_snapshot(cli
     with ThreadPoolExecutor() as pool:
         assert sum(pool.map(withdraw, [replica() for _ in range(4)])) == 42
     assert client.session().describe_snapshot(name) and replica().state == {"ann": 6}
+
+
+def test_two_regions_never_sell_one_seat_twice(cluster, name, topic):
+    """BUG-4121."""
+
+    def sell(region, seat="a", **declaration):
+        session = cluster.connect(region=region).session()
+        machine = session.state_machine(name, topic, {}, add, **declaration)
+        return machine.update(seat, lambda sold: None if seat in sold else "1")
+
+    assert sell("east", "first", home="east")
+    with cluster.split():
+        for region in "east", "far":
+            with pytest.raises(sennit.Refused, match="declare a home") as refusal:
+                sell(region)
+            assert not refusal.value.retryable
+        for declaration in {"home": "east"}, {"home": "far"}, {"owner": lambda _, key: "east"}:
+            with pytest.raises(sennit.NotOwner) as refusal:
+                sell("far", **declaration)
+            assert refusal.value.region == "east"
+        assert sell("east", home="east") and not sell("east", home="east")
+
+
+def test_a_mistaken_declaration_appends_nothing(session, name, topic):
+    with pytest.raises(ValueError, match="only one"):
+        session.state_machine(name, topic, {}, add, home="east", commutes=True)
+    for owner, error in (lambda *_: None, TypeError), (lambda state, key: state[key], KeyError):
+        with pytest.raises(error):
+            session.state_machine(name, topic, {}, add, owner=owner).update("a", lambda _: "1")
+    assert list(session.read(topic)) == []
 
 
 def test_exceptions_reach_the_caller_and_leave_the_state_whole(client, name, topic):
@@ -92,7 +122,7 @@ def test_exceptions_reach_the_caller_and_leave_the_state_whole(client, name, top
             raise failures.pop()
 
     session = client.session()
-    machine = session.state_machine(name, topic, {}, apply)
+    machine = session.state_machine(name, topic, {}, apply, home="east")
     session.append(topic, "5", key="ann")
     with pytest.raises(KeyError, match="once"):
         machine.follow()
@@ -118,7 +148,7 @@ def test_a_state_that_json_would_change_needs_an_encoding_of_its_own(session, na
 def test_asyncio_has_the_same_calls(cluster, name, topic):
     async def main():
         session = (await sennit.aio.connect(cluster.file)).session()
-        writer, follower = [await session.state_machine(name, topic, {}, add) for _ in range(2)]
+        writer, follower = [await session.state_machine(name, topic, {}, add, home="east") for _ in range(2)]
         following = asyncio.create_task(follower.follow())
         await writer.update(["ann"], lambda _: "5")
         assert await following == writer.state == {"ann": 5}
@@ -130,7 +160,7 @@ def test_asyncio_has_the_same_calls(cluster, name, topic):
 
 
 def test_a_machine_that_cannot_trim_in_the_background_logs_why(cluster, name, topic, caplog):
-    machine = cluster.connect(timeout=5).session().state_machine(name, topic, {}, add, snapshot_every=1, trim=True)
+    machine = cluster.connect(timeout=5).session().state_machine(name, topic, {}, add, commutes=True, snapshot_every=1, trim=True)
     deadline = time.monotonic() + 90
     with cluster.split():
         while not any(it.name == "sennit" and "far" in it.getMessage() for it in caplog.records):
@@ -145,7 +175,9 @@ def test_a_machine_that_cannot_trim_in_the_background_logs_why(cluster, name, to
 def test_threads_share_one_replica_with_a_follower_and_lose_no_update(cluster, shard):
     client = cluster.connect()
     topic = client.create_topic(f"counts-{shard}", 4)
-    machine = client.session().state_machine(topic.name, topic, {}, lambda counts, it: counts.update({it.key.decode(): int(it.data)}))
+    machine = client.session().state_machine(
+        topic.name, topic, {}, lambda counts, it: counts.update({it.key.decode(): int(it.data)}), home="east"
+    )
 
     def follow():
         while machine.state.get("end") is None:

@@ -51,6 +51,10 @@ def fold(account, name):
     return [count + 1, zlib.crc32(name.encode(), checksum)]
 
 
+def owner(_, key):
+    return key.decode().rpartition("-")[0]
+
+
 def apply(accounts, entry):
     name, key, _ = json.loads(entry.data)
     accounts[key] = fold(accounts.get(key), name)
@@ -189,7 +193,7 @@ class Programs:
         client, bank = self.connect("bank")
         while self.running():
             with passing_trouble():
-                machine = client.session().state_machine("bank", bank, {}, apply, snapshot_every=40, trim=self.region != KEEPER)
+                machine = client.session().state_machine("bank", bank, {}, apply, owner=owner, snapshot_every=40, trim=self.region != KEEPER)
                 for _ in range(self.random.randrange(100)):
                     if self.running(0.02):
                         self.update(machine)

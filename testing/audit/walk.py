@@ -335,7 +335,7 @@ class Walk:
     def update(self, user: User) -> object:
         if user.machine is None or self.random.random() < 0.2:
             [topic], empty = user.topics([self.ledger]), dict[str, int]()
-            user.machine = user.client.session().state_machine("ledger", topic, empty, count_up, snapshot_every=None, trim=True)
+            user.machine = user.client.session().state_machine("ledger", topic, empty, count_up, commutes=True, snapshot_every=None, trim=True)
         key = f"{user.region}-{self.random.choice(KEYS)}"
         user.machine.update(key, lambda state: f"{key} {state.get(key, 0) + 1}")
         self.counters[key] += 1

@@ -795,6 +795,24 @@ pub type ApplicationError = Box<dyn std::error::Error + Send + Sync>;
 pub enum StateError {
     #[error("an update needs at least one key, to say what it checks and changes")]
     NoKeys,
+    #[error(
+        "the cluster has several regions, and guards see only their own, so two could decide on one key; declare a \
+         home, an owner for each key, or that updates commute: `across_regions` in Rust, and `home=`, `owner=` or \
+         `commutes=` in Python"
+    )]
+    Undeclared,
+    /// The declaration gives the update to another region.
+    #[error("only {region} may make this update; send the request there")]
+    NotOwner { region: String },
+    #[error(
+        "this replica declares its own region the home, but the log gives the topic to {region}; declare that one, \
+         which stays the home until it is retired"
+    )]
+    OtherHome { region: String },
+    #[error(
+        "the log has yet to record the topic's home, and that needs an answer from {region}; see `sennit status`"
+    )]
+    HomeUnsettled { region: String },
     #[error("the state could not be applied to, encoded or decoded: {0}")]
     Application(ApplicationError),
     /// It has the entry's stamp, if that is known. Either way, it counts as [unknown](Self::is_unknown).
@@ -817,6 +835,8 @@ impl StateError {
             Self::Snapshot(error) => error.is_retryable(),
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_retryable(),
+            Self::HomeUnsettled { .. } => true,
+            Self::Undeclared | Self::NotOwner { .. } | Self::OtherHome { .. } => false,
             Self::NoKeys | Self::Application(_) | Self::AfterAppend { .. } => false,
         }
     }

@@ -84,7 +84,9 @@ pub use recipes::group::{
 #[doc(hidden)]
 pub use recipes::kafka_groups;
 pub use recipes::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
-pub use recipes::state_machine::{Functions, SharedStateMachine, StateMachine, StateOptions, UPDATE_HEADER};
+pub use recipes::state_machine::{
+    AcrossRegions, Functions, SharedStateMachine, StateMachine, StateOptions, UPDATE_HEADER,
+};
 pub use recipes::topic_size::TopicSize;
 #[doc(inline)]
 pub use retirement::{Loss, Retired, retire};

@@ -1,5 +1,5 @@
 // A ledger that never overdraws. Each line of stdin is a transfer, such as `t1 east/bank far/ann 100`.
-use sennit::{Client, ClientOptions, Entry, Retain, StateMachine, StateOptions};
+use sennit::{AcrossRegions, Client, ClientOptions, Entry, Retain, StateError, StateMachine, StateOptions};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -22,15 +22,15 @@ pub fn apply(ledger: &mut Ledger, entry: &Entry) {
 }
 
 /// Only an account's own region takes money out of it, and only a bank may go below zero.
-pub async fn pay(ledger: &mut StateMachine<Ledger>, here: &str, line: &str) -> anyhow::Result<&'static str> {
+pub async fn pay(ledger: &mut StateMachine<Ledger>, line: &str) -> anyhow::Result<&'static str> {
     let Some((from, _, amount)) = parse(line) else { return Ok("not ID FROM TO AMOUNT") };
-    let outcome = ledger.update([from], |ledger| match from.split_once('/') {
-        _ if ledger.paid.contains(line) => Err("paid"),
-        Some((owner, _)) if owner != here => Err("ask the account's own region"),
-        Some((_, name)) if name == "bank" || ledger.balances.get(from) >= Some(&amount) => Ok(line),
-        _ => Err("declined"),
-    });
-    Ok(outcome.await?.err().unwrap_or("paid"))
+    let is_bank = from.split_once('/').is_some_and(|(_, name)| name == "bank");
+    let has_funds = |it: &Ledger| is_bank || it.balances.get(from) >= Some(&amount);
+    let approve = |it: &Ledger| if has_funds(it) { Ok(line) } else { Err("declined") };
+    match ledger.update([from], |it| if it.paid.contains(line) { Err("paid") } else { approve(it) }).await {
+        Err(StateError::NotOwner { .. }) => Ok("ask the account's own region"),
+        outcome => Ok(outcome?.err().unwrap_or("paid")),
+    }
 }
 
 #[tokio::main]
@@ -38,11 +38,12 @@ async fn main() -> anyhow::Result<()> {
     let here = std::env::args().nth(1).unwrap_or("east".into());
     let client = Client::connect(ClientOptions::from_file(".sennit/cluster.toml")?.region(&here)).await?;
     let topic = client.create_topic_with("transfers", 8, Retain::Forever).await?;
-    let options = StateOptions { snapshot_every: Some(100), trim: true };
-    let mut ledger =
-        client.session().state_machine("ledger", &topic, Ledger::default(), apply, options).await?;
+    let options = StateOptions { snapshot_every: Some(100), trim: false };
+    let ledger = client.session().state_machine("ledger", &topic, Ledger::default(), apply, options).await?;
+    let owner = |_: &Ledger, key: &[u8]| String::from_utf8_lossy(key).split('/').take(1).collect();
+    let mut ledger = ledger.across_regions(AcrossRegions::owners(owner));
     for line in std::io::stdin().lines().map_while(Result::ok) {
-        println!("{line}: {}", pay(&mut ledger, &here, &line).await?);
+        println!("{line}: {}", pay(&mut ledger, &line).await?);
     }
     println!("{:?}", ledger.catch_up().await?.balances);
     Ok(())

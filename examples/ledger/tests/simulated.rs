@@ -13,7 +13,7 @@ use example::Ledger;
 use fastrand::Rng;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use sennit::{Client, Entry, Origin, Retain, StateError, StateMachine, StateOptions};
+use sennit::{AcrossRegions, Client, Entry, Origin, Retain, StateError, StateMachine, StateOptions};
 use sennit_sim::{Death, NetworkFaults, Party, Process, Scope, Shape, World};
 
 const REGIONS: [&str; 3] = ["east", "central", "far"];
@@ -36,7 +36,8 @@ async fn open(client: &Client, options: StateOptions) -> Option<StateMachine<Led
     let topic = topic.inspect_err(|error| assert!(error.is_retryable(), "{error}")).ok()?;
     let opened =
         client.session().state_machine("ledger", &topic, Ledger::default(), checked_apply, options).await;
-    opened.inspect_err(check_passes).ok()
+    let owner = |_: &Ledger, key: &[u8]| String::from_utf8_lossy(key).split('/').take(1).collect();
+    Some(opened.inspect_err(check_passes).ok()?.across_regions(AcrossRegions::owners(owner)))
 }
 
 /// Above all, no replica is ever left with entries trimmed and no snapshot that covers them.
@@ -66,7 +67,7 @@ async fn work(
         };
         let Some(line) = line else { return };
         answers.borrow_mut().entry(line.clone()).or_default().push(None);
-        let answer = match example::pay(&mut ledger, &client.region_name(client.origin()), &line).await {
+        let answer = match example::pay(&mut ledger, &line).await {
             Ok(answer) => answer,
             Err(error) => match error.downcast().inspect(check_passes).unwrap() {
                 error if error.is_unknown() => continue,

@@ -2,7 +2,7 @@
 //!
 //! Clerks share nothing but the log. Any number may work in a region, and a new one starts from a snapshot.
 
-use sennit::{Client, Context, Origin, Retain, StateMachine, StateOptions};
+use sennit::{AcrossRegions, Client, Context, Origin, Retain, StateMachine, StateOptions};
 
 use crate::books::{Action, Books, Seller};
 
@@ -15,9 +15,10 @@ impl Clerk {
         let topic = client.create_topic_with("market", 4, Retain::Forever).await?;
         // A real market would save far less often.
         let options = StateOptions { snapshot_every: Some(100), trim: true };
-        Ok(Self(
-            client.session().state_machine("books", &topic, Books::default(), Books::apply, options).await?,
-        ))
+        let books =
+            client.session().state_machine("books", &topic, Books::default(), Books::apply, options).await?;
+        // Each region checks and changes only its own shelves.
+        Ok(Self(books.across_regions(AcrossRegions::Commuting)))
     }
 
     pub fn books(&self) -> &Books {

@@ -100,7 +100,7 @@ def case(folder):
 
     def replica(region, **options):
         topic = clients[region].topic("bank")
-        return clients[region].session().state_machine("bank", topic, [], lambda had, entry: had.append(entry.data.decode()), **options)
+        return clients[region].session().state_machine("bank", topic, [], lambda had, entry: had.append(entry.data.decode()), commutes=True, **options)
 
     def bank(region):
         while not state["over"]:

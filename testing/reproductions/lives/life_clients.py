@@ -135,7 +135,7 @@ def named():
 def machine():
     client = connect()
     note("restoring", region=REGION, run=(run := f"{NAME}.{next(serial)}"))
-    replica = client.session().state_machine("bank", client.topic("bank"), [], lambda state, it: state.append(it.data.decode()), snapshot_every=25, trim=True)
+    replica = client.session().state_machine("bank", client.topic("bank"), [], lambda state, it: state.append(it.data.decode()), commutes=True, snapshot_every=25, trim=True)
     note("restored", region=REGION, run=run, ids=list(replica.catch_up()))
     for _ in range(40):
         if phase():

@@ -253,7 +253,8 @@ async fn invoices(session: &Session) -> Topic {
 async fn tally(session: &Session) -> Result<StateMachine<Vec<String>>, StateError> {
     let apply = |state: &mut Vec<String>, entry: &Entry| state.push(entry.stamp.to_string());
     let options = StateOptions { snapshot_every: None, trim: true };
-    session.state_machine("tally", &orders(session).await, Vec::new(), apply, options).await
+    let machine = session.state_machine("tally", &orders(session).await, Vec::new(), apply, options).await?;
+    Ok(machine.across_regions(sennit::AcrossRegions::Commuting))
 }
 
 /// A save may fail because another region's has come first, and a trim because of a split.

@@ -72,20 +72,48 @@ fn checked_apply(ledger: &mut Ledger, entry: &Entry) {
     assert_eq!(overdrawn, None, "after {:?}", entry.data);
 }
 
+/// BUG-4123.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn the_ledger_keeps_every_transfer() {
+    let rig = Rig::one_region(|_| {}).await;
+    let mut command = Command::new(program());
+    command.current_dir(&rig.shell.0).kill_on_drop(true).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut worker = Running::spawn(command);
+    for number in 0..1000 {
+        let line = format!("t{number} east/bank east/ann 1\n");
+        worker.child.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
+        assert!(worker.line().await.unwrap().ends_with(": paid"));
+    }
+    let session = rig.client(EAST).session();
+    assert!(session.describe_snapshot("ledger").await.unwrap().is_some());
+    let topic = session.client().topic("transfers").await.unwrap();
+    let (mut reader, mut count) = (session.read([&topic], Start::Beginning, Until::End).await.unwrap(), 0);
+    while reader.next().await.transpose().unwrap().is_some() {
+        count += 1;
+    }
+    assert_eq!(count, 1000);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "long; .ci/run runs it"]
 async fn no_account_is_overdrawn_while_workers_and_nodes_are_killed_and_the_regions_split() {
     let (rig, progress) = (Rig::three_regions(|_| {}).await, Progress::default());
     let sessions = [EAST, CENTRAL, FAR].map(|region| rig.client(region).session());
-    let mut auditors = Vec::new();
+    let (mut auditors, mut trimmers) = (Vec::new(), Vec::new());
     for session in &sessions {
         let topic = session.client().create_topic_with("transfers", 8, Retain::Forever).await.unwrap();
         let options = StateOptions { snapshot_every: None, trim: false };
         auditors.push(
             session.state_machine("ledger", &topic, Ledger::default(), checked_apply, options).await.unwrap(),
         );
+        // The program keeps its history, so another replica trims under it.
+        let options = StateOptions { snapshot_every: Some(100), trim: true };
+        trimmers.push(
+            session.state_machine("ledger", &topic, Ledger::default(), checked_apply, options).await.unwrap(),
+        );
     }
-    let audits = auditors.iter_mut().map(async |auditor| {
+    let audits = auditors.iter_mut().chain(&mut trimmers).map(async |auditor| {
         while !progress.is_over.load(SeqCst) {
             timeout(Duration::from_millis(100), auditor.follow()).await.ok().transpose().unwrap();
         }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit::{Client, Entry, NewEntry, Retain, StateError, StateMachine, StateOptions, Topic};
+use sennit::{AcrossRegions, Client, Entry, NewEntry, Retain, StateError, StateMachine, StateOptions, Topic};
 use sennit_wire::Origin;
 
 use super::{Program, Run};
@@ -26,7 +26,8 @@ async fn open(client: &Client, topic: &Topic, every: Option<u64>) -> Result<Stat
         *state.entry(String::from_utf8_lossy(&entry.data).into()).or_default() += 1;
     };
     let options = StateOptions { snapshot_every: every, trim: true };
-    client.session().state_machine("counts", topic, State::new(), apply, options).await
+    let machine = client.session().state_machine("counts", topic, State::new(), apply, options).await?;
+    Ok(machine.across_regions(AcrossRegions::Commuting))
 }
 
 fn judge<'a>(state: &State, due: impl IntoIterator<Item = &'a String>) {

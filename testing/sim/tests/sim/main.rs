@@ -75,6 +75,7 @@ mod slow_starts;
 mod snapshots;
 mod stale_nodes;
 mod stale_routes;
+mod state_regions;
 mod status;
 mod stillness;
 mod subscriptions;

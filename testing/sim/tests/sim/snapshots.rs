@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    Bookmark, Entry, Functions, GroupError, ReadError, Retain, Session, Snapshot, SnapshotError, Start,
-    StateError, StateMachine, StateOptions, Topic, TrimError, Until,
+    AcrossRegions, Bookmark, Entry, Functions, GroupError, ReadError, Retain, Session, Snapshot,
+    SnapshotError, Start, StateError, StateMachine, StateOptions, Topic, TrimError, Until,
 };
 use sennit_sim::{Fate, Output, Party, Process, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, ReadAnswer, Request, Response};
@@ -393,7 +393,8 @@ fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_
         let apply = |balance: &mut i64, entry: &Entry| {
             *balance += str::from_utf8(&entry.data).unwrap().parse::<i64>().unwrap()
         };
-        (session.state_machine("bank", &topic, 100, apply, options).await.unwrap(), topic)
+        let machine = session.state_machine("bank", &topic, 100, apply, options).await.unwrap();
+        (machine.across_regions(AcrossRegions::owners(|_, _| "east".into())), topic)
     };
     world.isolate(WEST);
     for (process, shards) in processes.iter().zip([4, 12]) {
@@ -925,8 +926,9 @@ fn run_a_brief_replica_behind(world: &mut World, clock_lag: Duration) {
     let _replica = run(world, &worker, async |session| {
         let (options, apply) =
             (StateOptions { snapshot_every: Some(1), trim: true }, |count: &mut u64, _: &Entry| *count += 1);
-        let mut replica =
+        let replica =
             session.state_machine("count", &topic(&session).await, 0, apply, options).await.unwrap();
+        let mut replica = replica.across_regions(AcrossRegions::Commuting);
         replica.update(["key"], |_| Ok::<_, ()>("one")).await.unwrap().unwrap();
         replica.catch_up().await.unwrap();
         replica

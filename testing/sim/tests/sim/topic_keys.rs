@@ -240,8 +240,8 @@ fn a_machine_tags_a_moved_key_where_it_was_before_the_move() {
         assert_ne!(bank.locate(&account).here, first);
         let before = session.read([&bank], Start::End, Until::End).await.unwrap().bookmark();
         let count = |count: &mut i64, _: &Entry| *count += 1;
-        let mut machine =
-            session.state_machine("bank", &bank, 0, count, StateOptions::default()).await.unwrap();
+        let machine = session.state_machine("bank", &bank, 0, count, StateOptions::default()).await.unwrap();
+        let mut machine = machine.across_regions(sennit::AcrossRegions::owners(|_, _| "east".into()));
         let once = |count: &i64| if *count == 0 { Ok("-100") } else { Err(*count) };
         machine.update([&account], once).await.unwrap().unwrap();
         assert_eq!(machine.update([&account], once).await.unwrap().err(), Some(1));

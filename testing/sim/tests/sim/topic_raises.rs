@@ -261,7 +261,8 @@ fn guards_and_state_machines_miss_no_entry_of_a_key_that_has_moved() {
                 let mut machine = session
                     .state_machine("next", &topic, BTreeMap::new(), apply, Default::default())
                     .await
-                    .unwrap();
+                    .unwrap()
+                    .across_regions(sennit::AcrossRegions::owners(|_, _| "east".into()));
                 while is_open.get() {
                     let decide =
                         |next: &BTreeMap<u64, u64>| Ok::<_, ()>(entry(*next.get(&first).unwrap_or(&first)));

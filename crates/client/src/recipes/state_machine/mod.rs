@@ -1,6 +1,8 @@
 //! A replicated state machine: state that is built from a topic, restored from snapshots, and changed by
 //! read-check-append. See journal/118.
 
+mod home;
+mod regions;
 mod shared;
 mod update;
 
@@ -14,6 +16,8 @@ use sennit_wire::{Bookmark, Shard, Stamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::regions::AcrossRegions;
+use self::regions::RegionRule;
 pub use self::shared::SharedStateMachine;
 use self::update::Attempts;
 use crate::lossless;
@@ -29,7 +33,8 @@ use crate::{
 /// # async fn example(client: sennit::Client) -> Result<(), Box<dyn std::error::Error>> {
 /// let topic = client.create_topic_with("seats", 4, sennit::Retain::Forever).await?;
 /// let apply = |sold: &mut u32, _: &sennit::Entry| *sold += 1;
-/// let mut seats = client.session().state_machine("sold", &topic, 0, apply, Default::default()).await?;
+/// let seats = client.session().state_machine("sold", &topic, 0, apply, Default::default()).await?;
+/// let mut seats = seats.across_regions(sennit::AcrossRegions::home("east"));
 /// match seats.update(["hall"], |sold| if *sold < 100 { Ok("one seat") } else { Err("sold out") }).await? {
 ///     Ok(stamp) => println!("your ticket is {stamp}"),
 ///     Err(reason) => println!("{reason}"),
@@ -38,7 +43,8 @@ use crate::{
 /// ```
 ///
 /// The state changes only during calls. Regions may give concurrent entries from different regions to `apply` in
-/// different orders, and each may restore from another's snapshot, so those must commute.
+/// different orders, and each may restore from another's snapshot, so those must commute. In a cluster of several
+/// regions, a replica makes updates only once it has [declared](Self::across_regions) why they do.
 pub struct StateMachine<S> {
     session: Session,
     name: String,
@@ -61,6 +67,7 @@ pub struct StateMachine<S> {
     /// The last warning about its work in the background.
     warning: Warning,
     attempts: Attempts,
+    rule: Arc<RegionRule<S>>,
 }
 
 #[derive(Clone, Default)]
@@ -153,6 +160,7 @@ impl<S> StateMachine<S> {
         let mut machine = Self {
             session: session.clone(),
             name: name.into(),
+            rule: Arc::new(RegionRule::new(None, session.client(), &topic)),
             topic,
             initial: (functions.encode)(&initial).map_err(StateError::Application)?,
             state: initial,
@@ -178,6 +186,13 @@ impl<S> StateMachine<S> {
             });
         }
         Ok(machine)
+    }
+
+    /// Declares which regions make updates. Without this, [`Self::update`] fails with [`StateError::Undeclared`] whenever
+    /// the cluster has another region that is not retired.
+    pub fn across_regions(mut self, declared: AcrossRegions<S>) -> Self {
+        self.rule = Arc::new(RegionRule::new(Some(declared), self.session.client(), &self.topic));
+        self
     }
 
     /// The state as of the last call. If that failed in `apply`, it is not to be trusted until one succeeds.
@@ -221,7 +236,7 @@ impl<S> StateMachine<S> {
     ///
     /// `keys` must name all that `decide` relies on, and all that the entry changes which another update relies
     /// on. The entry goes to each key's shard, with the key as its tag. Guards see only this region's entries, so
-    /// give each key one region that decides on it.
+    /// with several regions it needs [a declaration](Self::across_regions).
     ///
     /// It appends at most one entry. If the call is dropped, or its error [is unknown](StateError::is_unknown), it
     /// may have appended that one. To make a repeat safe, put the request's id in the state, and have `decide` check it.
@@ -231,6 +246,7 @@ impl<S> StateMachine<S> {
         decide: impl FnMut(&S) -> Result<D, E>,
     ) -> Result<Result<Stamp, E>, StateError> {
         let keys = Vec::from_iter(keys.into_iter().map(|key| key.as_ref().into()));
+        self.rule.admit().await?;
         update::run(self.session.clone(), self, &keys, decide).await
     }
 

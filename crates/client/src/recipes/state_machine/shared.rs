@@ -9,6 +9,7 @@ use sennit_wire::{KeyHash, Stamp};
 use tokio::sync::{Mutex, MutexGuard, Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::StateMachine;
+use super::regions::RegionRule;
 use super::update::{self, Replica};
 use crate::{AsEntry, Session, Snapshot, StateError};
 
@@ -30,6 +31,7 @@ pub struct SharedStateMachine<S>(Arc<Inner<S>>);
 struct Inner<S> {
     machine: RwLock<StateMachine<S>>,
     session: Session,
+    rule: Arc<RegionRule<S>>,
     /// Its holder reads to the end for everyone.
     reading: Mutex<()>,
     /// How many such reads have begun, and the number of the last that succeeded.
@@ -58,6 +60,7 @@ impl<S> SharedStateMachine<S> {
     pub(super) fn new(machine: StateMachine<S>) -> Self {
         Self(Arc::new(Inner {
             session: machine.session.clone(),
+            rule: machine.rule.clone(),
             machine: RwLock::new(machine),
             reading: Mutex::default(),
             reads_begun: AtomicU64::new(0),
@@ -76,6 +79,8 @@ impl<S> SharedStateMachine<S> {
         decide: impl FnMut(&S) -> Result<D, E>,
     ) -> Result<Result<Stamp, E>, StateError> {
         let keys: Vec<Vec<u8>> = keys.into_iter().map(|key| key.as_ref().into()).collect();
+        // This comes before the locks, or in a split each caller would wait out the claims of those ahead of it.
+        self.0.rule.admit().await?;
         let (earlier, mut held) = (self.0.reads_begun.load(SeqCst), Vec::new());
         for lock in BTreeSet::from_iter(keys.iter().map(|key| KeyHash::Murmur2.of(key) % KEY_LOCKS)) {
             held.push(self.0.keys[lock as usize].lock().await);

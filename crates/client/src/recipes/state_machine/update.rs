@@ -96,9 +96,10 @@ pub(super) async fn run<S, D: AsEntry, E>(
     }
     loop {
         let prepare = |machine: &StateMachine<S>| {
-            decide(&machine.state).map(|entry| RichEntry::copy_of(&entry).map(|it| machine.prepare(keys, it)))
+            let prepare = |entry| RichEntry::copy_of(&entry).map(|it| machine.prepare(keys, it));
+            machine.rule.check(&machine.state, keys).map(|()| decide(&machine.state).map(prepare))
         };
-        let attempt = match replica.inspect(prepare).await? {
+        let attempt = match replica.inspect(prepare).await?? {
             Ok(attempt) => attempt.map_err(AppendError::from)?,
             Err(reason) => return Ok(Err(reason)),
         };
