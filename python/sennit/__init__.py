@@ -3,7 +3,7 @@
 Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 """
 
-from ._base import GroupStatus, TopicSize
+from ._base import GroupStatus, Output, TopicSize
 from ._native import Entry, Snapshot, Stamp, Topic, TopicKey, join_bookmarks, split_bookmark
 from .blocking import Client, Member, Pending, Reader, Session, SnapshotReader, SnapshotWriter, StateMachine, Writer, connect
 from .errors import (
@@ -41,6 +41,7 @@ __all__ = [
     "Member",
     "NotOwner",
     "OutcomeUnknown",
+    "Output",
     "Pending",
     "ReadError",
     "Reader",

@@ -4,7 +4,7 @@ import json
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from datetime import datetime, timedelta, timezone
 from typing import Generic, Literal, TypeAlias, TypeVar
 
@@ -187,6 +187,25 @@ class Reader:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+@dataclass(frozen=True)
+class Output:
+    """A handler's result, which is appended with the commit. It has the arguments of `Member.commit_with`."""
+
+    shards: Shards
+    data: Data
+    _: KW_ONLY
+    key: Data | None = None
+    headers: Headers | None = None
+
+
+def output_fields(returned: object) -> tuple[object, ...] | None:
+    if isinstance(returned, Output):
+        return returned.shards, returned.data, returned.key, pairs(returned.headers)
+    if returned is not None:
+        raise TypeError(f"a handler must return a sennit.Output or None, and not {type(returned).__name__}")
+    return None
 
 
 @dataclass(eq=False, repr=False)

@@ -8,12 +8,12 @@ from __future__ import annotations
 
 import asyncio
 import json
-from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
 from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags, TopicSize
+from ._base import Data, GroupStatus, Guards, Headers, Output, Path, Shards, Start, State, Tags, TopicSize
 from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
 from .errors import SennitError
 
@@ -327,9 +327,23 @@ class Reader(_base.Reader):
 class Member(_base.Member):
     """A member of a consumer group, and an asynchronous iterator of its shards' entries.
 
-    After an error that is `retryable`, such as Replaced, discard all work since the last commit, and read on.
+    `process` handles failures for you. If you iterate instead, then after an error that is `retryable`, such as
+    Replaced, discard all work since the last commit, and read on.
     The next commit covers every entry that it has returned, so call `rewind` if you drop work for any other reason.
     """
+
+    async def process(self, handler: Callable[[Entry], Awaitable[Output | None]]) -> None:
+        """Awaits `handler` for each entry, and commits it. See `sennit.Member.process`. Cancelling this rewinds too."""
+        await self.process_batches(lambda entries: handler(entries[0]), limit=1)
+
+    async def process_batches(self, handler: Callable[[list[Entry]], Awaitable[Output | None]], *, limit: int = 1000) -> None:
+        """Like `process`, with one call and one commit for up to `limit` entries."""
+        try:
+            while entries := await _finish(self._native.begin_work(limit)):
+                await _finish(self._native.finish_work(_base.output_fields(await handler(entries))))
+        except BaseException:
+            self.rewind()
+            raise
 
     def __aiter__(self) -> Member:
         return self

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Literal
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags, TopicSize
+from ._base import Data, GroupStatus, Guards, Headers, Output, Path, Shards, Start, State, Tags, TopicSize
 from ._native import Entry, Snapshot, Stamp, Topic
 from .errors import SennitError
 
@@ -344,9 +344,28 @@ class Reader(_base.Reader):
 class Member(_base.Member):
     """A member of a consumer group, and an iterator of its shards' entries.
 
-    After an error that is `retryable`, such as Replaced, discard all work since the last commit, and read on.
+    `process` handles failures for you. If you iterate instead, then after an error that is `retryable`, such as
+    Replaced, discard all work since the last commit, and read on.
     The next commit covers every entry that it has returned, so call `rewind` if you drop work for any other reason.
     """
+
+    def process(self, handler: Callable[[Entry], Output | None]) -> None:
+        """Gives each entry to `handler`, and then commits it, with the Output that the handler returns if there is one.
+
+        It begins at the stored place, and ends when the member's entries do. If the handler raises, this rewinds and raises
+        that, so the entry comes again. After the member's own retryable errors it goes on by itself, and the handler
+        may get an entry again. Only one of its outputs is stored.
+        """
+        self.process_batches(lambda entries: handler(entries[0]), limit=1)
+
+    def process_batches(self, handler: Callable[[list[Entry]], Output | None], *, limit: int = 1000) -> None:
+        """Like `process`, with one call and one commit for up to `limit` entries."""
+        try:
+            while entries := self._native.begin_work(limit).wait():
+                self._native.finish_work(_base.output_fields(handler(entries))).wait()
+        except BaseException:
+            self.rewind()
+            raise
 
     def __iter__(self) -> Member:
         return self

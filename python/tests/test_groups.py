@@ -42,6 +42,51 @@ def test_a_group_goes_on_from_its_last_commit(client, orders, shard):
         assert next(member).data == b"a"
 
 
+@pytest.mark.parametrize("failure", [KeyError("b"), KeyboardInterrupt(), "not an output", sennit.Output(None, "B")])
+def test_no_commit_covers_an_entry_whose_handler_failed(client, orders, shard, failure):
+    """BUG-4122."""
+    session, failures = client.session(), [failure]
+
+    def handle(order):
+        if order.data != b"b" or not failures:
+            return sennit.Output(shard, order.data.upper())
+        if isinstance(failures.pop(), BaseException):
+            raise failure
+        return failure
+
+    with session.join_group(f"billing-{shard}", orders, follow=False) as member:
+        with pytest.raises(type(failure) if isinstance(failure, BaseException) else TypeError):
+            member.process(handle)
+        with pytest.raises(sennit.Replaced):
+            member.commit()
+        member.process(handle)
+    assert [entry.data for entry in session.read(shard)] == [b"A", b"B", b"C"]
+    assert client.describe_group(f"billing-{shard}").lag_entries == 0
+
+
+def test_a_cancelled_handler_gets_its_batch_again(cluster, orders, shard):
+    async def main():
+        session, begun, got = (await sennit.aio.connect(cluster.file)).session(), asyncio.Event(), []
+
+        async def hang(_):
+            begun.set()
+            await asyncio.Event().wait()
+
+        async def keep(batch):
+            got.extend(entry.data for entry in batch)
+
+        async with await session.join_group(f"billing-{shard}", orders, follow=False) as member:
+            task = asyncio.create_task(member.process(hang))
+            await begun.wait()
+            task.cancel()
+            await asyncio.wait([task])
+            await member.process_batches(keep, limit=2)
+        return got
+
+    assert asyncio.run(main()) == [b"a", b"b", b"c"]
+    assert cluster.connect().describe_group(f"billing-{shard}").lag_entries == 0
+
+
 def test_a_group_reads_several_topics_in_causal_order(client, orders, shard):
     session, name, payments = client.session(), f"both-{shard}", client.create_topic(f"payments-{shard}", 2)
     for topic, data in [(payments, "d"), (orders, "e"), (payments, "f")]:

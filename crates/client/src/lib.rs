@@ -79,7 +79,7 @@ pub use offsets::{Backlog, Gaps, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use recipes::group::{
-    GroupMove, GroupPlace, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange,
+    GroupMove, GroupPlace, GroupStatus, Member, MemberStatus, Output, RepeatedWork, ShardLag, StampRange,
 };
 #[doc(hidden)]
 pub use recipes::kafka_groups;

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use sennit::{Client, ClientOptions, Conditions, GroupOptions, Start, Until};
+use sennit::{Client, ClientOptions, Conditions, GroupOptions, Output, Start, Until};
 
 use crate::terminal::{Dev, Terminal, files_under, read, snippets};
 
@@ -158,13 +158,7 @@ async fn the_rust_fragments_run() -> Result<(), Box<dyn Error>> {
     let (purchases, bills) = (client.topic("purchases").await?, client.topic("bills").await?);
     let options = GroupOptions { until: Until::End, ..GroupOptions::default() }; // the default never ends
     let mut member = client.session().join_group("biller", &purchases, options).await?;
-    while let Some(order) = member.next().await {
-        let outcome = match order {
-            Ok(order) => member.commit_with([&bills], invoice_for(&order)).await.map(drop),
-            Err(error) => Err(error),
-        };
-        outcome.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
-    }
+    member.process(async |order| anyhow::Ok(Some(Output::new([&bills], invoice_for(&order))))).await?;
     member.leave().await;
     assert!(terminal.run("sennit read --topic bills").contains("invoice for order 1"));
     Ok(())

@@ -22,6 +22,7 @@ mod former_members;
 mod forming;
 mod full_disks;
 mod group_edges;
+mod group_handlers;
 mod group_regions;
 mod group_scale;
 mod group_steering;

@@ -1,6 +1,7 @@
 //! Consumer groups: a member as an application uses it, and a group's log as others read it.
 
 mod bulk;
+mod process;
 mod status;
 mod steer;
 
@@ -15,6 +16,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sennit_wire::{Bookmark, GROUP_PREFIX, GroupLife, Origin, Shard, ShardSet, Stamp, Time, TopicId};
 
+pub use self::process::Output;
 pub use self::status::{GroupPlace, GroupStatus, MemberStatus, RepeatedWork, ShardLag, StampRange};
 pub use self::steer::GroupMove;
 use crate::machine::{self, GroupLog, GroupState, Home, Subscription, Tolerance};
@@ -32,15 +34,7 @@ const MAX_DESCRIBED_AT_ONCE: usize = 64;
 /// # async fn example(client: sennit::Client) -> Result<(), Box<dyn std::error::Error>> {
 /// let (orders, invoices) = (client.topic("orders").await?, client.topic("invoices").await?);
 /// let mut member = client.session().join_group("billing", &orders, Default::default()).await?;
-/// loop {
-///     let outcome = match member.next().await {
-///         Some(Ok(order)) => member.commit_with([&invoices], order.data).await.map(drop),
-///         Some(Err(error)) => Err(error),
-///         None => return Ok(()),
-///     };
-///     // A member that was replaced has stored nothing, and goes on from the group's place.
-///     outcome.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
-/// }
+/// member.process(async |order| Ok(Some(sennit::Output::new([&invoices], order.data)))).await
 /// # }
 /// ```
 ///
@@ -170,6 +164,7 @@ impl Member {
     /// is given again.
     ///
     /// The next commit covers every entry that it has returned, so call [`Self::rewind`] if you drop your work on one.
+    /// [`Self::process`] does that for you.
     /// If any call of its client has timed out since the last entry, it goes back by itself, with [`GroupError::Replaced`].
     pub async fn next(&mut self) -> Option<Result<Entry, GroupError>> {
         Some(self.next_batch(1).await?.map(|mut entries| entries.remove(0)))
