@@ -825,7 +825,9 @@ mod tests {
             (((known, definition.key_stride), BTreeMap::<Origin, u32>::new()), definition.options.clone());
         let of_format_7 =
             ((definition.loose_periods.clone(), definition.config_revisions.clone()), definition.group_life);
-        let later = ((known, of_format_7), "settings".to_string()).to_bytes().to_bytes();
+        let later = (((known, of_format_7), definition.is_numbered_apart), "settings".to_string())
+            .to_bytes()
+            .to_bytes();
         assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));
     }
 
