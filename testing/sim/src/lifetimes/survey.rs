@@ -59,7 +59,7 @@ impl Survey {
         for name in NAMES {
             let (found, versions) = (self.definition(name), &model.name(name).versions);
             assert!(
-                versions.possible().any(|it| Definition::matches(it, &found)),
+                Definition::is_among(&found, &Vec::from_iter(versions.possible())),
                 "O5: region {} has the wrong {name}: {found:?}, after {versions:?}",
                 self.region
             );
