@@ -14,3 +14,7 @@ Stopping the whole region there would let one dead lane fill every disk. And it 
 **The cost.** A lane frees nothing after an open slot, as while that append's coordinator is down.
 
 **The test.** `retain_bytes_does_not_pass_an_atomic_entry_that_has_yet_to_be_stored`. Mutant 3740.
+
+**A second look** (2027-01-10). The known issues still said that `retain_bytes` had taken an atomic entry's late copy, and that nobody had traced it. That row was written for the same seed, 95000741, in 200f7434, two hours before this fix, and was never deleted.
+`a_reservation_that_is_open_across_a_change_of_retention_loses_no_copy` looked for relatives in 24 cases, and found none. It changes to `forever` or to an age, before or after the horizon passes the slot, fills the slot before the change is acknowledged,
+kills the head of the slot's lane or of the epoch lane, and makes the change from another region.

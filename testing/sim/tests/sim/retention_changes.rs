@@ -89,6 +89,86 @@ fn retain_bytes_does_not_pass_an_atomic_entry_that_has_yet_to_be_stored() {
     }
 }
 
+/// BUG-3740. The change comes before the horizon by size passes the slot, or after that and just before it is filled. The
+/// head of the slot's lane or of the epoch lane may die meanwhile, and the change may be made in another region.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_reservation_that_is_open_across_a_change_of_retention_loses_no_copy() {
+    let cases = [(&[3][..], None), (&[7], Some(Lane(0))), (&[7], Some(Lane(2))), (&[3, 3], None)];
+    for (regions, dying_head) in cases {
+        for retain in [Retain::Forever, Retain::For(3600 * SECOND)] {
+            for (other, filled_before) in [(Retain::Forever, 0), (Retain::Forever, 40), (Retain::Default, 40)]
+            {
+                hold_a_reservation_across_a_change(regions, dying_head, retain, other, filled_before);
+            }
+        }
+    }
+}
+
+fn hold_a_reservation_across_a_change(
+    regions: &[u16],
+    dying_head: Option<Lane>,
+    retain: Retain,
+    other: Retain,
+    filled_before: u32,
+) {
+    let case = format!("{regions:?}, {dying_head:?}, {retain:?}, {other:?}, {filled_before}");
+    let mut shape = Shape { trims_shards: true, ..Shape::of(regions, 2, 2) };
+    shape.storage.retain_bytes = Some(50_000);
+    let mut world = World::healthy(shape);
+    let (filler, admin) = (world.new_session(EAST), world.new_session(Origin(regions.len() as u8 - 1)));
+    create(&mut world, filler, "other", other);
+    let layout = world.shape().cluster.layout();
+    let (name, ledger) = (0..)
+        .map(|number| format!("ledger-{number}"))
+        .map(|name| (name.clone(), create(&mut world, filler, &name, Retain::Default)))
+        .find(|(_, topic)| layout.lane_of(topic.known_shards().next().unwrap()) == Lane(0))
+        .unwrap();
+    world.run_for(SECOND);
+    world.drop_messages(move |it| match it.to_head() {
+        Some((Lane(0), HeadMessage::ClockUpdate { steps, .. })) => {
+            steps.iter().any(|it| matches!(it, AtomicMessage::ToParticipant(ToParticipant::Commit { .. })))
+        }
+        _ => false,
+    });
+    let atomics = [(); 6].map(|()| {
+        let writer = world.new_session(EAST);
+        world.append_to(writer, &[ShardSet::from(1), ledger], Metadata::default())
+    });
+    let fill = |world: &mut World, count| {
+        for number in 0..count {
+            world.run_for(SECOND / 50);
+            let append = world.append_sized(filler, &[number % 2], 8000);
+            world.await_append(append).unwrap();
+        }
+        world.run_for(SECOND / 2);
+    };
+    fill(&mut world, filled_before);
+    if let Some(head) = dying_head.map(|lane| world.replicas(EAST, lane)[0]) {
+        world.crash(head);
+        world.run_for(SECOND);
+        world.start(head);
+    }
+    world.set_retention(world.client_of(admin), &name, retain);
+    world.run_for(if filled_before == 0 { 3 * SECOND } else { SECOND / 4 });
+    fill(&mut world, 40 - filled_before);
+    let tip = *world.server(world.replicas(EAST, Lane(0))[0]).unwrap().store().tip(Stream::default());
+    assert!(tip.closed.0 + 10 < tip.clock.epoch().0, "no slot was held open: {case}");
+    world.clear_filter();
+    atomics.iter().for_each(|it| _ = world.await_append(*it).unwrap());
+    fill(&mut world, 40);
+    world.run_for(2 * SECOND);
+    let store = world.server(world.replicas(EAST, Lane(0))[0]).unwrap().store();
+    assert!(
+        store.cutoffs(Stream::default()).default > tip.clock,
+        "retention has not passed the slot: {case}"
+    );
+    for region in world.regions() {
+        assert_eq!(read(&mut world, region, ledger).map(|got| got.len()), Ok(atomics.len()), "{case}");
+    }
+    world.finish();
+}
+
 /// BUG-3094.
 #[test]
 fn retain_bytes_counts_an_atomic_or_keyed_entry_once() {
