@@ -13,3 +13,5 @@ That covers a folder's bad sectors and refused permissions too.
 **The cost.** In an outage, each failed read costs a read of the marker too. A proxy that cuts every large answer and no small one makes objects seem lost until it is mended.
 
 **The test.** `an_object_that_always_fails_is_damaged_only_if_the_marker_does_not`.
+
+**Since 2027-01-10** such an object is uploaded again, but never counts as lost, and that file and test are gone: see [BUG-4080](bug-4080-throttling-was-called-a-loss.md).

@@ -11,3 +11,5 @@
 **The cost.** A restore first waits its two minutes for the server to recover.
 
 **The test.** `a_copy_that_the_bucket_cannot_read_is_passed_over`.
+
+**Since 2027-01-10** only its own copy may stand in for such a manifest ([BUG-4080](bug-4080-throttling-was-called-a-loss.md)). The test is `only_its_copy_stands_in_for_a_manifest_that_the_bucket_fails_to_give`.

@@ -3,7 +3,6 @@
 mod folder;
 mod s3;
 mod s3_http;
-mod unreadable;
 
 use std::io;
 use std::ops::Range;
@@ -16,16 +15,9 @@ use sennit_storage::{Bucket, FileIdentity};
 use self::folder::FolderBucket;
 use self::s3::S3Bucket;
 pub use self::s3_http::Retries;
-use self::unreadable::DamageFinder;
 
 /// Opens `s3://BUCKET/PREFIX`, or a folder. It makes no request.
 pub fn open(location: &str, retries: Retries) -> io::Result<Arc<dyn Bucket>> {
-    let probe = open_as(location, Retries::Brief)?;
-    let bucket = if retries == Retries::Brief { probe.clone() } else { open_as(location, retries)? };
-    Ok(Arc::new(DamageFinder::new(bucket, probe)))
-}
-
-fn open_as(location: &str, retries: Retries) -> io::Result<Arc<dyn Bucket>> {
     match location.split_once("://") {
         Some(("s3", _)) => Ok(Arc::new(S3Bucket::open(location, retries)?)),
         None if !location.is_empty() => Ok(Arc::new(FolderBucket::new(location.into()))),
@@ -80,5 +72,24 @@ impl Bucket for RegionBucket {
 
     fn identify(&self, path: &str) -> io::Result<Option<FileIdentity>> {
         self.opened()?.identify(path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_storage::RegionFolder;
+
+    use super::*;
+
+    /// BUG-4080. Reading a folder fails every time, as reading under a throttled prefix does.
+    #[test]
+    fn a_read_that_always_fails_is_no_loss_though_the_marker_can_be_read() {
+        let root = tempfile::tempdir().unwrap();
+        let bucket = open(root.path().to_str().unwrap(), Retries::Brief).unwrap();
+        let folder = RegionFolder::default();
+        let object = format!("{}/0/0/object", folder.name());
+        std::fs::create_dir_all(root.path().join(&object)).unwrap();
+        bucket.put(&folder.of_marker(), "marker".into()).unwrap();
+        assert_eq!(bucket.get(&object, None).unwrap_err().kind(), io::ErrorKind::IsADirectory);
     }
 }

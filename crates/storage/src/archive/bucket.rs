@@ -19,8 +19,8 @@ pub trait Bucket: Send + Sync {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()>;
 
     /// Part of an object, or all of it. The error is `NotFound` if there is no such object. If the object ends
-    /// before the range does, there are fewer bytes, or the error is `UnexpectedEof`. It is `InvalidData` if the object is
-    /// there, and the bucket cannot read it.
+    /// before the range does, there are fewer bytes, or the error is `UnexpectedEof`. Those kinds and `InvalidData` mean a
+    /// loss, so a refusal, a timeout or a server's error must have another.
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
 
     /// It is no error if there is no such object.

@@ -13,7 +13,7 @@ use super::standing::exists;
 use super::writer::{is_full, is_intact};
 use super::{
     ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication,
-    RegionFolder, Standing, Unlisted, Upload, Verified, upload,
+    RegionFolder, Standing, Unlisted, Unreadable, Upload, Verified, upload,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -149,8 +149,12 @@ impl Task {
                 marker.expect(bucket, folder, known).map(|()| Product::Unlisted(unlisted))
             }
             Self::Verify(reader, records) => {
-                let verified = reader.verify(bucket, records)?;
-                marker.expect(bucket, folder, known).map(|()| Product::Verified(verified))
+                let verified = reader.verify(bucket, records);
+                // One object is not to blame if the marker cannot be read either.
+                if verified.as_ref().err().is_none_or(|error| Unreadable::in_error(error).is_some()) {
+                    marker.expect(bucket, folder, known)?;
+                }
+                Ok(Product::Verified(verified?))
             }
             Self::Publish(publication) => {
                 marker.expect(bucket, folder, known)?;

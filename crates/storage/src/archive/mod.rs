@@ -44,6 +44,7 @@ pub use self::bucket::{Bucket, FileIdentity, MemoryBucket, NAMES_PER_PAGE};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
 pub use self::marker::{Marker, claim};
+pub(crate) use self::reader::Unreadable;
 pub use self::reader::{ArchiveReader, Lost, Unlisted, Verified};
 pub use self::standing::{Expectation, Standing, Swept};
 pub use self::writer::{

@@ -1,7 +1,7 @@
 //! Finding, reading and verifying a stream's objects. Every byte is checked against a sum that leads back to the lane's log.
 //!
-//! An object is *lost* if the bucket says that it has no such object or cannot read it, or returns bytes that fail their checksum. Any
-//! other error says nothing of the object. A lost object costs only the records that no other object has. Those that only
+//! An object is *lost* if the bucket says that it has no such object, or returns bytes that fail their checksum. Any other
+//! error says nothing of the object, however often it comes: see [`Unreadable`]. A lost object costs only the records that no other object has. Those that only
 //! its directory named are found again by listing, and so is a *stand-in*: any other object that has its records, such as
 //! the one that it replaced. A listed object is believed if it is of the archive's log.
 
@@ -55,6 +55,19 @@ pub struct Lost {
     pub has_stand_in: bool,
 }
 
+/// Records whose object the bucket failed to give. It is the cause inside an [`io::Error`].
+///
+/// A server that checks its own sums answers so for a damaged object, and one that throttles answers so for a sound one.
+/// So it is never a loss. It is only a reason to upload the records again, if a disk has them.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("cannot read {path}: {cause}")]
+pub(crate) struct Unreadable {
+    pub stream: Stream,
+    pub records: RangeInclusive<Index>,
+    path: String,
+    cause: String,
+}
+
 /// What [`ArchiveReader::verify`] found.
 #[derive(Debug, Default)]
 pub struct Verified {
@@ -102,6 +115,12 @@ impl Lost {
     }
 }
 
+impl Unreadable {
+    pub fn in_error(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
 impl Place {
     /// A replacement lies higher on the path than what it replaces.
     fn holder(&self) -> Option<&Object> {
@@ -115,7 +134,7 @@ impl Place {
     }
 }
 
-fn is_loss(error: &io::Error) -> bool {
+pub(super) fn is_loss(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), NotFound | InvalidData | UnexpectedEof)
 }
@@ -275,10 +294,15 @@ impl ArchiveReader {
             if next.first <= place.from {
                 break;
             }
-            objects = match unless_lost(self.directory(bucket, &next))? {
-                Some(directory) if stops_at(&next, &directory) => return Ok(place),
-                Some(directory) => directory.earlier.clone(),
-                None => {
+            objects = match unless_lost(self.directory(bucket, &next)) {
+                Ok(Some(directory)) if stops_at(&next, &directory) => return Ok(place),
+                Ok(Some(directory)) => directory.earlier.clone(),
+                // The directory may be intact, so a listing takes its place only if that leaves no doubt.
+                Err(error) => match self.list_earlier(bucket, &next) {
+                    Ok((earlier, is_certain)) if is_certain || earlier.is_empty() => earlier,
+                    _ => return Err(self.unreadable(error, &next, next.first..=next.last())),
+                },
+                Ok(None) => {
                     let (earlier, is_certain) = self.list_earlier(bucket, &next)?;
                     // Nothing will ever replace an accepted loss, so a listing is then the only way to these objects.
                     if !is_certain && !self.archive.accepted.overlaps(next.first..=next.last()) {
@@ -360,13 +384,21 @@ impl ArchiveReader {
         Ok(Some((*object, directory)))
     }
 
-    /// Says which records are lost, if the error shows that any are.
+    /// Says which records are lost, or else which could not be read.
     fn explain(&self, error: io::Error, place: &Place) -> io::Error {
         if !is_loss(&error) {
-            return error;
+            return match place.holder() {
+                Some(holder) => self.unreadable(error, holder, place.from..=place.last()),
+                None => error,
+            };
         }
         let (records, cause) = (place.from..=place.last(), error.to_string());
         io::Error::new(error.kind(), Lost { stream: self.stream, records, cause, has_stand_in: false })
+    }
+
+    fn unreadable(&self, error: io::Error, object: &Object, records: RangeInclusive<Index>) -> io::Error {
+        let (path, cause) = (self.folder.path_of(self.stream, object), error.to_string());
+        io::Error::new(error.kind(), Unreadable { stream: self.stream, records, path, cause })
     }
 
     fn gap_at(&self, place: &Place) -> io::Error {

@@ -13,7 +13,7 @@ use std::{fmt, io};
 
 use sennit_wire::{Generation, Index, Lane, Origin, Position, Stream, Wire};
 
-use super::reader::unless_lost;
+use super::reader::is_loss;
 use super::writer::SECOND_COPY;
 use super::{Bucket, Marker, Object, RegionFolder, legacy, sortable};
 
@@ -175,8 +175,19 @@ pub(super) fn under(marker: Marker, names: &[String]) -> impl Iterator<Item = La
 pub(super) fn exists(bucket: &dyn Bucket, path: &str) -> io::Result<bool> {
     match bucket.get(path, Some(0..1)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        result => unless_lost(result).map(|_| true),
+        // An object that the server cannot read must not stop the uploads that would replace it.
+        Err(error) if !is_loss(&error) => match is_listed(bucket, path) {
+            Ok(true) => Ok(true),
+            _ => Err(error),
+        },
+        _ => Ok(true),
     }
+}
+
+fn is_listed(bucket: &dyn Bucket, path: &str) -> io::Result<bool> {
+    let (folder, name) = path.rsplit_once('/').expect("every object is in a folder");
+    let listed = bucket.list_after(folder, &name[..name.len() - 1], &format!("{name}~"))?;
+    Ok(listed.iter().any(|it| it == name))
 }
 
 impl fmt::Debug for Expectation {

@@ -7,7 +7,7 @@ use sennit_wire::{
     Epoch, Index, Lane, Position, Record, Rope, Stream, Wire, bundle, checksum, split_at_closing,
 };
 
-use super::reader::unless_lost;
+use super::reader::{is_loss, unless_lost};
 use super::standing::exists;
 use super::{
     ArchiveReader, Bucket, Expectation, Marker, NewestEntries, Object, ObjectDirectory, RegionFolder,
@@ -305,15 +305,22 @@ fn read_newest(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<Optio
 }
 
 /// The newest may be damaged, or have failed its verification. Then its copy, or the one before it, is still there.
+/// One that the bucket fails to give may be sound, so only its copy may take its place.
 fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::Result<Option<Bytes>> {
-    let mut error = None;
-    for path in names.iter().rev().map(|name| format!("{folder}/{name}")) {
-        match bucket.get(&path, None).and_then(|bytes| checked(bytes).ok_or_else(|| damaged(&path))) {
-            Err(damage) if damage.kind() == io::ErrorKind::InvalidData => error = Some(damage),
-            result => return result.map(Some),
+    let mut damage = None;
+    for copies in names.chunk_by(|one, next| next.strip_suffix(SECOND_COPY) == Some(one)).rev() {
+        let mut failure = None;
+        for path in copies.iter().rev().map(|name| format!("{folder}/{name}")) {
+            match bucket.get(&path, None).and_then(|bytes| checked(bytes).ok_or_else(|| damaged(&path))) {
+                Ok(body) => return Ok(Some(body)),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => damage = Some(error),
+                Err(error) if is_loss(&error) => return Err(failure.unwrap_or(error)),
+                Err(error) => failure = Some(error),
+            }
         }
+        failure.map_or(Ok(()), Err)?;
     }
-    error.map_or(Ok(None), Err)
+    damage.map_or(Ok(None), Err)
 }
 
 fn delete_between(bucket: &dyn Bucket, folder: &str, after: &str, end: &str) -> io::Result<()> {
@@ -329,6 +336,52 @@ mod tests {
 
     use super::*;
     use crate::{Archive, MemoryBucket, Trim, TrimLimit};
+
+    /// It fails every read of these names.
+    struct Refusing(MemoryBucket, &'static [&'static str]);
+
+    impl Bucket for Refusing {
+        fn get(&self, path: &str, range: Option<std::ops::Range<u64>>) -> io::Result<Bytes> {
+            match self.1.iter().any(|name| path.ends_with(name)) {
+                true => Err(io::Error::other("503 SlowDown")),
+                false => self.0.get(path, range),
+            }
+        }
+
+        fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+            self.0.put(path, bytes)
+        }
+
+        fn delete(&self, path: &str) -> io::Result<()> {
+            self.0.delete(path)
+        }
+
+        fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+            self.0.list(folder, end)
+        }
+
+        fn folders(&self) -> io::Result<Vec<String>> {
+            self.0.folders()
+        }
+    }
+
+    /// BUG-3345 and 4080.
+    #[test]
+    fn only_its_copy_stands_in_for_a_manifest_that_the_bucket_fails_to_give() {
+        let (bucket, folder) = (MemoryBucket::default(), RegionFolder::default());
+        let path = |name| format!("{}/{name}", folder.of_manifests(Lane(0)));
+        put_twice(&bucket, &path("1"), "old".into()).unwrap();
+        put_twice(&bucket, &path("2"), "new".into()).unwrap();
+        let read = |refused| {
+            read_manifest(&Refusing(bucket.clone(), refused), folder, Lane(0)).map_err(|error| error.kind())
+        };
+        assert_eq!(read(&["/2.copy"]), Ok(Some("new".into())));
+        assert_eq!(read(&["/2.copy", "/2"]), Err(io::ErrorKind::Other));
+        bucket.put(&path("2"), "damaged".into()).unwrap();
+        assert_eq!(read(&["/2.copy"]), Err(io::ErrorKind::Other));
+        bucket.put(&path("2.copy"), "damaged".into()).unwrap();
+        assert_eq!(read(&[]), Ok(Some("old".into())));
+    }
 
     /// BUG-2320. Record 12 closes the last entries' epoch, and an empty epoch follows.
     #[test]

@@ -17,7 +17,7 @@ use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
     Archive, ArchiveReader, BucketDone, BucketJob, Expectation, Lost, Marker, Object, ObjectCache,
-    Publication, RegionFolder, Standing, Unlisted, Upload, Verified,
+    Publication, RegionFolder, Standing, Unlisted, Unreadable, Upload, Verified,
 };
 use crate::counted::ListedSize;
 use crate::job::read::ReadSnapshot;
@@ -35,6 +35,9 @@ const SEEN_MS: u64 = 1000;
 
 /// Eviction waits this long after the bucket has failed it.
 const RETRY_MS: u64 = 300;
+
+/// Records are uploaded again once their object has failed this many verifications in a row. A needless upload does no harm.
+const FAILURES_BEFORE_REPLACING: u32 = 8;
 
 #[derive(Debug)]
 pub struct ArchiveStore {
@@ -62,6 +65,8 @@ struct Archived {
     lost: RangeSet,
     /// Those of them that it last found a stand-in for. It may also have records that are no longer lost.
     stand_ins: RangeSet,
+    /// By their last: the records that it fails to verify, though they may be intact, and how many times in a row.
+    unreadable: BTreeMap<Index, (RangeInclusive<Index>, u32)>,
     /// The lost records of which it has uploaded each other region's partial copy.
     partial: BTreeMap<Origin, RangeSet>,
     /// The records whose loss is accepted, and that it has read after all.
@@ -145,6 +150,7 @@ impl Store {
         let is_new = archive.id() != known.archive.id();
         if let Some(replacement) = archive.latest().filter(|it| is_new && it.first <= known.archive.index()) {
             known.lost.remove(replacement.first..=replacement.last());
+            known.unreadable.retain(|last, _| !(replacement.first..=replacement.last()).contains(last));
             known.replaced = Some((now, replacement.first..=replacement.last()));
         }
         known.archive = Arc::new(archive.clone());
@@ -356,6 +362,16 @@ impl Store {
         self.archives.streams.get(&stream).into_iter().flat_map(move |it| it.lost.within(untrimmed.clone()))
     }
 
+    /// Untrimmed records that this node has failed to verify time after time. They are not [lost](Self::lost_in_bucket), but
+    /// are worth uploading again. It gives them again only after as many more failures.
+    pub fn take_unreadable(&mut self, stream: Stream) -> Option<RangeInclusive<Index>> {
+        let first = self.trim(stream).index() + 1;
+        let unreadable = &mut self.archives.streams.get_mut(&stream)?.unreadable;
+        let (last, _) = unreadable.range(first..).find(|(_, it)| it.1 >= FAILURES_BEFORE_REPLACING)?;
+        let (records, _) = unreadable.remove(&last.clone())?;
+        Some(first.max(*records.start())..=*records.end())
+    }
+
     /// The untrimmed records whose loss is accepted, ascending. They are not among [`Self::lost_in_bucket`].
     pub fn accepted_losses(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
         let untrimmed = self.trim(stream).index() + 1..=Index::MAX;
@@ -542,6 +558,11 @@ impl Store {
             (purpose, Err(error)) => {
                 self.record_bucket_error(&error);
                 Lost::in_error(&error).into_iter().for_each(|lost| self.record_loss(ticket, lost));
+                if let (Purpose::Scrub(_) | Purpose::Eviction(..), Some(unreadable)) =
+                    (&purpose, Unreadable::in_error(&error))
+                {
+                    self.record_unreadable(unreadable);
+                }
                 match purpose {
                     Purpose::Read(..) => BucketOutcome::Answer(Answer::Missing),
                     Purpose::TrimScan(_) | Purpose::Sample(..) | Purpose::Partial(..) => return None,
@@ -584,6 +605,7 @@ impl Store {
     fn handle_verified(&mut self, stream: Stream, ticket: Ticket, verified: &Verified) {
         let Some(known) = self.archives.streams.get_mut(&stream) else { return };
         verified.intact.iter().for_each(|records| known.lost.remove(records.clone()));
+        known.unreadable.retain(|last, _| !verified.intact.iter().any(|records| records.contains(last)));
         let stand_ins = verified.lost.iter().filter(|it| it.has_stand_in).map(|it| &it.records);
         let readable = verified.intact.iter().chain(stand_ins);
         let recovered = readable.flat_map(|records| known.archive.accepted().within(records.clone()));
@@ -626,6 +648,13 @@ impl Store {
             known.lost.remove(replaced);
         }
         known.seen = RangeSet::default();
+    }
+
+    fn record_unreadable(&mut self, Unreadable { stream, records, .. }: &Unreadable) {
+        let trimmed = self.trim(*stream).index();
+        let Some(known) = self.archives.streams.get_mut(stream) else { return };
+        known.unreadable.retain(|last, _| *last > trimmed);
+        known.unreadable.entry(*records.end()).or_insert((records.clone(), 0)).1 += 1;
     }
 
     fn record_bucket_error(&mut self, error: &std::io::Error) {

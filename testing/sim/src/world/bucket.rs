@@ -93,6 +93,11 @@ impl World {
         self.unwritable = part;
     }
 
+    /// Every read fails whose path has this in it, as when a prefix is throttled or the server cannot read an object.
+    pub fn refuse_reads(&mut self, part: Option<&str>) {
+        self.unreadable = part.map(String::from);
+    }
+
     /// Every write by these nodes fails, as with credentials that can only get and list.
     pub fn make_bucket_read_only(&mut self, nodes: Vec<NodeId>) {
         self.bucket_readers = nodes;
@@ -203,6 +208,7 @@ impl World {
         let region = self.region_of(id);
         let is_failing = self.bucket_fault(id) != BucketFault::default()
             || self.other_buckets.contains_key(&id)
+            || self.unreadable.is_some()
             || self.checks.archives.has_harmed(region);
         if job.is_read() && is_failing && !self.is_troubled(region) {
             self.declare_troubled(region);
@@ -219,6 +225,7 @@ impl World {
             fault,
             limit: self.bucket_limit,
             unwritable: if self.bucket_readers.contains(&id) { Some("") } else { self.unwritable },
+            unreadable: self.unreadable.as_deref(),
             may_list: !self.without_listings.contains(&id),
             random,
             checks,
@@ -305,6 +312,7 @@ struct Faulty<'a> {
     fault: BucketFault,
     limit: Option<usize>,
     unwritable: Option<&'static str>,
+    unreadable: Option<&'a str>,
     may_list: bool,
     random: Mutex<Rng>,
     checks: Option<&'a Archives>,
@@ -369,6 +377,9 @@ impl Bucket for Faulty<'_> {
 
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         self.may_fail()?;
+        if self.unreadable.is_some_and(|part| path.contains(part)) {
+            return Err(io::Error::other("the read is refused"));
+        }
         let bytes = self.bucket.get(path, range)?;
         self.read.lock().expect("nothing panicked").push(path.into());
         Ok(self.may_damage(bytes))

@@ -100,6 +100,8 @@ pub struct World {
     deleted_objects: std::sync::Mutex<bucket::DeleteMarkers>,
     bucket_limit: Option<usize>,
     unwritable: Option<&'static str>,
+    /// The same for reads.
+    unreadable: Option<String>,
     /// The nodes that see a bucket of their own in place of the shared one.
     other_buckets: BTreeMap<NodeId, MemoryBucket>,
     clients: Vec<SimClient>,
@@ -202,6 +204,7 @@ impl World {
             deleted_objects: Default::default(),
             bucket_limit: None,
             unwritable: None,
+            unreadable: None,
             other_buckets: BTreeMap::new(),
             now: Time(0),
             random,

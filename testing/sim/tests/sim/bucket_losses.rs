@@ -89,6 +89,53 @@ fn replace_disks(world: &mut World) {
     }
 }
 
+/// BUG-4080. No disk has the records, and the marker can still be read.
+#[test]
+fn a_prefix_that_refuses_reads_has_lost_nothing() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    let appends = append(&mut world, 100);
+    await_uploads(&mut world);
+    world.run_until("the first record's eviction", |world| holders(world, 1) == 0);
+    world.refuse_reads(Some("/0/0/"));
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[0], Start::Beginning, Until::Forever);
+    for _ in 0..30 {
+        world.run_for(SECOND);
+        assert!(!has_problem(&world, "has lost") && !has_problem(&world, "no disk"), "{}", world.status());
+    }
+    assert!(world.status().to_string().contains("the read is refused"), "{}", world.status());
+    assert_eq!(world.reading(reader).ending, None);
+    world.refuse_reads(None);
+    world.run_until("the reader to go on", |world| world.reading(reader).delivered == appends);
+    await_uploads(&mut world);
+    assert_eq!(restored(&mut world), appends);
+}
+
+/// BUG-3341 and 4080. A server that checks its own sums answers so for a damaged object.
+#[test]
+fn an_object_that_the_bucket_cannot_read_is_uploaded_again_and_is_never_called_lost() {
+    for place in [0, 1, 2, 3, usize::MAX] {
+        let mut world = world_with(Shape::plain(1), None);
+        let appends = append(&mut world, 40);
+        await_uploads(&mut world);
+        world.run_for(SECOND);
+        let before = objects(&world);
+        let unreadable = &before[place.min(before.len() - 1)];
+        world.refuse_reads(Some(unreadable));
+        let began = world.now();
+        while objects(&world) == before {
+            assert!(!has_problem(&world, "has lost"), "{}", world.status());
+            assert!(world.now() - began < 100 * SECOND, "object {place} was not replaced");
+            world.run_for(SECOND / 10);
+        }
+        world.run_for(SECOND);
+        await_uploads(&mut world);
+        world.refuse_reads(None);
+        ObjectHarm::Delete.apply(world.bucket(), unreadable);
+        assert_eq!(restored(&mut world), appends);
+    }
+}
+
 #[test]
 fn a_head_that_sees_another_bucket_uploads_nothing_to_it() {
     let mut world = world_with(Shape::plain(1), Some(0));

@@ -409,7 +409,8 @@ impl StreamUploads {
                 let archive = builder.state.archives.get(&stream.origin);
                 // Until the last replacement is committed, its records are still called lost.
                 let is_committed = archive.map(Archive::id) == ctx.store.archive(stream).map(Archive::id);
-                match replaceable(ctx, stream).filter(|_| is_committed && !(is_due && self.was_replacing)) {
+                let may_replace = is_committed && !(is_due && self.was_replacing);
+                match may_replace.then(|| take_replaceable(ctx, stream)).flatten() {
                     Some(records) => self.begin(ctx, archive, records, Epoch(u64::MAX)),
                     None if is_due => self.begin_next(ctx, archive, &covered),
                     None => {}
@@ -499,9 +500,10 @@ fn has_claimed_every_lane(ctx: &NodeContext) -> bool {
     ctx.setup.layout.all_lanes().all(|lane| ctx.known.ranges.verdicts.claimed.contains(&lane))
 }
 
-/// The oldest lost records that some disk of the region has, or some other object.
-fn replaceable(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
-    ctx.store.lost_in_bucket(stream).find_map(|lost| {
+/// The oldest lost records that some disk of the region has, or some other object. Or else unreadable ones that a disk has.
+fn take_replaceable(ctx: &mut NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
+    let unreadable = ctx.store.take_unreadable(stream);
+    ctx.store.lost_in_bucket(stream).chain(unreadable).find_map(|lost| {
         let ranges = RangeMap::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
         let held = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.indexes());
         let parts = held.map(|held| *held.start().max(lost.start())..=*held.end().min(lost.end()));
