@@ -1,12 +1,6 @@
 # BUG-3155: a read from `oldest` had holes after its first entry
 
-2027-01-09. Severity: critical. Status: **partly fixed**.
-
-**Kind.** Lost data and wrong answers.
-
-**What happens.** Just after its start, a read from `oldest` can lack expired entries that follow some which it gave. That can be so while another region is in reach but lacks entries that have expired here, as with a full disk or in a long catch-up. It can also be so in a region that was just restored or added, or between two topics.
-
-**How to avoid it.** Read from a time that is within the retention. That fails if any entry is missing.
+2027-01-09. Severity: critical. Status: fixed.
 
 **How it showed.** The audit found it, and the manual then called it a limit.
 
@@ -31,12 +25,15 @@ Two simpler ways would have hidden entries that must be kept. A copy's first rec
 **In a split.** A region keeps what another has yet to admit, and recovery reads that from `oldest`, so a reader may not pass it. But retention dropped the remote entries among those, which had arrived in the last round trip.
 It now takes a prefix of the region's order: see [`prefix.rs`](../crates/protocol/src/region/epoch/prefix.rs). The limit is the one that T9's checks already commit, so it needs no new state, and a new head has it.
 
-**What is left.** The prefix is given up after five checks in a row that free nothing, and for a backlog of over 64 admissions. Otherwise a region could fill up with entries that it keeps behind its own, while the region that lacks those waits for room.
-That deadlock is from reading, and was not staged. `open_bug_nor_has_it_any_while_a_region_answers_but_admits_nothing` shows the holes. Giving up only when disks are short would narrow them, but the epoch lane does not know that of every node.
-Topics with different retentions have no common horizon, and a region that was restored or added has another region's trims.
+**While a region is behind** (2027-01-10). The prefix was at first given up after five checks in a row that freed nothing, and for a backlog of over 64 admissions, for fear of a deadlock between full regions.
+Both exceptions are gone, and the prefix is exact for any backlog: see [620](620-retention-takes-only-a-prefix.md). A region that is still copying its history after it joined no longer makes holes elsewhere either.
+
+**In a region that was added or restored,** the trims are other regions', and no prefix of its own order. A read from `oldest` now fails there rather than leave a hole, and the new start `remains` gives what is left: see [621](621-oldest-fails-rather-than-leave-a-hole.md).
+Topics with different retentions have no common horizon. That is no bug, since each is whole.
 
 **Cost.** A horizon in each record that trims, in store format 7, and one more round trip for a reader that is overtaken. A read from `oldest` may leave out expired entries that a late lane still has.
-A split keeps a round trip's worth of remote entries more. If a region stops admitting, its entries expire elsewhere up to five round trips later.
+A region keeps remote entries for as long as another is behind.
 
 **Test.** `a_read_from_the_oldest_entry_has_no_holes_while_one_lane_is_late_to_expire`, and the `nor_has_it_any_…` after it. Two mutants. Without the prefix, the scripts of a split failed under all five schedules that were tried, and that of a dying head under three.
-The case by size was never seen to fail. The audit's `expiries.py` allows no hole after a reader's first entry, so it can fail by what is left. It has not been run with the prefix.
+The case by size was never seen to fail. The audit's `expiries.py` allows no hole after a reader's first entry. It has not been run with the prefix.
+The two tests whose names end in `fails_rather_than_leave_a_hole` failed before that part's fix. The test that a region which admits nothing does not stop its own entries expiring elsewhere asserted the cause, and is deleted.

@@ -182,6 +182,7 @@ class Session(_base.Session):
         earlier reader of the same shards. In its place, `last` starts with the last so many entries,
         and is refused in a read by key.
         "beginning", the default, raises Trimmed if retention has dropped any entries; "oldest" takes what is left.
+        It raises Trimmed too if that has holes, as it may in a region that was added or restored; "remains" does not.
         """
         return Reader(self._native.read(shards, _base.start_text(start), last, follow).wait())
 

@@ -50,7 +50,9 @@ pub fn from_keyed(error: KeyedError) -> PyErr {
 
 pub fn from_read(error: sennit::ReadError) -> PyErr {
     match error {
-        sennit::ReadError::Trimmed { .. } => Trimmed::new_err(error.to_string()),
+        sennit::ReadError::Trimmed { .. } | sennit::ReadError::Holes { .. } => {
+            Trimmed::new_err(error.to_string())
+        }
         _ => ReadError::new_err((error.to_string(), error.is_retryable())),
     }
 }

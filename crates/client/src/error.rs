@@ -360,6 +360,13 @@ pub enum ReadError {
          or start from `oldest` to take what is left"
     )]
     Trimmed { region: String },
+    /// Only a read from [`Start::Oldest`](crate::Start::Oldest) fails so.
+    #[error(
+        "some of the oldest entries here may come before ones from {region} that are missing, since those were \
+         dropped before this region was added or restored; start from `remains` to take all that is left, or from \
+         a later time"
+    )]
+    Holes { region: String },
     /// A read from the stamp `resume_at` gets past the damage, and skips all entries before that one, even intact
     /// ones. There is no stamp if no later entry was found, or if the read failed while finding its start.
     #[error(

@@ -245,7 +245,7 @@ impl From<ReadError> for Problem {
             | ReadError::Uncounted(_)
             | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             ReadError::Deleted(_) => (StatusCode::GONE, "deleted"),
-            ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
+            ReadError::Trimmed { .. } | ReadError::Holes { .. } => (StatusCode::GONE, "trimmed"),
             ReadError::Damaged { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
             ReadError::Corrupt(_) | ReadError::OutOfOrder(_) => (StatusCode::BAD_GATEWAY, "corrupt"),
             ReadError::Bookmark(ContextError::NotYetHere { .. }) => {

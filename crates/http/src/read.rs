@@ -137,7 +137,8 @@ pub async fn follow(
         parameters.bookmark = Some(String::from_utf8_lossy(last.as_bytes()).into());
     }
     let until = if parameters.caught_up { Until::End } else { Until::Forever };
-    let is_from_oldest = parameters.bookmark.is_none() && parameters.start.as_deref() == Some("oldest");
+    let is_from_oldest =
+        parameters.bookmark.is_none() && matches!(parameters.start.as_deref(), Some("oldest" | "remains"));
     let reading = Reading::open(caller, parameters, until, true).await?;
     // A follower that is cut off before its first entry must still have a place to resume from.
     // Where the oldest entry is, is not yet known. An empty id has that follower look for it again.

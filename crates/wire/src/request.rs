@@ -288,6 +288,8 @@ pub enum Response {
         id: u64,
         cutoffs: Vec<SharedCutoff>,
         expired: Box<crate::Expired>,
+        /// Those of the cutoffs that the region took over from others as it joined.
+        missed: Vec<SharedCutoff>,
     },
     Settings {
         id: u64,

@@ -247,7 +247,7 @@ impl PolicyChanges {
     /// What is left. Nothing is being appended, so retention does not overtake the reader.
     fn read(&mut self, region: Origin, set: ShardSet) -> Vec<AppendId> {
         let session = self.world.new_session(region);
-        let start = (Start::Oldest, Some(sennit_checker::Start::Oldest));
+        let start = (Start::Remains, Some(sennit_checker::Start::Oldest));
         let reader = self.world.read_sets(session, vec![set], start, Until::End);
         self.world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
         assert_eq!(self.world.reading(reader).ending, Some(Ok(())));

@@ -53,7 +53,7 @@ impl Client {
         let (session, since) = (self.session(), self.shared().wall_clock() - RATE_WINDOW);
         let (place, window) = match session.read([topic], Start::Time(since), Until::End).await {
             Err(ReadError::Trimmed { .. }) => {
-                let mut reader = session.read([topic], Start::Oldest, Until::End).await?;
+                let mut reader = session.read([topic], Start::Remains, Until::End).await?;
                 let oldest = reader.next().await.transpose()?.map_or(since, |entry| entry.time());
                 (reader.bookmark(), self.shared().wall_clock().duration_since(oldest).unwrap_or_default())
             }
@@ -68,7 +68,7 @@ impl Client {
         let recent =
             (kept > SAMPLE_ENTRIES).then(|| (Start::Time(self.shared().wall_clock() - RATE_WINDOW), 2));
         let (mut entries, mut bytes) = (0, 0);
-        for (start, share) in recent.into_iter().chain((kept > 0).then_some((Start::Oldest, 1))) {
+        for (start, share) in recent.into_iter().chain((kept > 0).then_some((Start::Remains, 1))) {
             let read = async {
                 let mut reader = self.session().read([topic], start, Until::End).await?;
                 while entries < SAMPLE_ENTRIES / share && bytes < SAMPLE_BYTES / share {

@@ -302,6 +302,7 @@ fn the_bookmark_of_a_tail_in_a_quiet_cluster_resumes_abroad() {
     });
 }
 
+/// Each stream is trimmed to a place of its own, with no horizon, as in a region that was added or restored.
 #[test]
 fn the_oldest_start_moves_past_what_was_trimmed() {
     for_each_seed(1..=3, |mut trial| {
@@ -309,7 +310,12 @@ fn the_oldest_start_moves_past_what_was_trimmed() {
         trial.busy_steps = 0;
         trial.world.settle();
         let mut reader = trial.open(Start::Oldest, Until::End);
-        trial.read(&mut reader, |_| false).unwrap();
+        if let Err(error) = trial.read(&mut reader, |_| false) {
+            assert!(matches!(error, ReadError::Holes { .. }), "{error}");
+            trial.delivered.clear();
+            reader = trial.open(Start::Remains, Until::End);
+            trial.read(&mut reader, |_| false).unwrap();
+        }
         let is_kept = |stamp: &Stamp| {
             let first = trial.delivered.iter().find(|first| first.origin() == stamp.origin());
             *stamp >= *first.unwrap_or(&reader.bookmark().began[stamp.origin()].plus(1))

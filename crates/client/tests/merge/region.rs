@@ -177,7 +177,12 @@ impl Region {
                 self.post(world, || {
                     Message::Response(
                         node,
-                        Response::Cutoffs { id, cutoffs: Vec::new(), expired: Box::default() },
+                        Response::Cutoffs {
+                            id,
+                            cutoffs: Vec::new(),
+                            expired: Box::default(),
+                            missed: Vec::new(),
+                        },
                     )
                 });
             }

@@ -9,7 +9,7 @@ use sennit_wire::{
 use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::keep::history::doubtful_end;
-use crate::keep::retention::{Retention, cutoffs_of, expired_of};
+use crate::keep::retention::{Retention, cutoffs_of, expired_of, missed_of};
 use crate::lane::clocks::lane_clocks;
 use crate::lane::log::has_uncommitted_trim;
 use crate::lane::replica::Replica;
@@ -317,6 +317,9 @@ impl Server {
                         replica.map(|it| expired_of(&it.log().state, &selection)).unwrap_or_default();
                     Response::Cutoffs {
                         id,
+                        missed: replica
+                            .map(|it| missed_of(&it.log().state, stream, &selection))
+                            .unwrap_or_default(),
                         cutoffs: cutoffs_of(ctx, stream, selection),
                         expired: expired.into(),
                     }

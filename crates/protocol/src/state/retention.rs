@@ -40,6 +40,9 @@ pub(crate) struct RetentionState {
     pub holds: Holds,
     #[wire(since = 7)]
     pub expired: Expired,
+    /// For each origin, the highest cutoff that the region took over from another as it joined.
+    #[wire(since = 8)]
+    pub missed: OrderPlace,
 }
 
 impl RetentionState {
@@ -58,6 +61,7 @@ impl RetentionState {
             }
             RetentionChange::Checked(shipped) => self.checked.merge(&shipped),
             RetentionChange::Expired(expired) => self.expired.merge(&expired),
+            RetentionChange::Missed(origin, stamp) => self.missed[origin] = self.missed[origin].max(stamp),
             RetentionChange::Age(ages) => self.ages = ages,
             RetentionChange::Cutoffs(origin, change) => {
                 let cutoffs = self.cutoffs.entry(origin).or_default();
@@ -159,6 +163,8 @@ pub(crate) enum RetentionChange {
     /// The horizons that the record's trims and cutoffs went by.
     #[wire(tag = 8, since = 7)]
     Expired(Box<Expired>),
+    #[wire(tag = 9, since = 8)]
+    Missed(Origin, Stamp),
 }
 
 impl RetentionChange {

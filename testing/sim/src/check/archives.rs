@@ -400,7 +400,7 @@ fn judge_contents(world: &mut World, snapshot: &Snapshot, source: Origin, restor
     let shards: Vec<_> = (0..world.cluster.shards).collect();
     for region in world.regions() {
         let session = world.new_session(region);
-        let reader = world.read(session, &shards, Start::Oldest, Until::End);
+        let reader = world.read(session, &shards, Start::Remains, Until::End);
         world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
         let reading = world.reading(reader);
         assert!(reading.ending == Some(Ok(())), "a restored region cannot be read: {:?}", reading.ending);

@@ -210,13 +210,13 @@ pub async fn bill(session: &Session, until: Until) -> Result<(), GroupError> {
     write_invoices(session, &client.topic(INVOICES).await?, &client.topic(ORDERS).await?, until).await
 }
 
-/// The oldest entries that are left, and the place after them.
+/// The oldest entries that are left, holes and all, and the place after them.
 pub async fn read(
     session: &Session,
     topic: &Topic,
     most: usize,
 ) -> Result<(Vec<Entry>, Bookmark), ReadError> {
-    let (mut reader, mut entries) = (session.read([topic], Start::Oldest, Until::End).await?, Vec::new());
+    let (mut reader, mut entries) = (session.read([topic], Start::Remains, Until::End).await?, Vec::new());
     while entries.len() < most
         && let Some(entry) = reader.next().await
     {

@@ -76,6 +76,8 @@ pub struct World {
     allows_losses: bool,
     /// Its regions were founded by a restore, so no operator founds them.
     pub(crate) is_restored: bool,
+    /// How many regions the cluster began with.
+    first_regions: u8,
     /// How many of the shape's regions the cluster file lists. The rest have yet to be [added](Self::add_region).
     listed_regions: usize,
     /// Those that were added later, and are told so.
@@ -192,6 +194,7 @@ impl World {
             status_check: None,
             steps: 0,
             is_restored: false,
+            first_regions: listed_regions as u8,
             listed_regions,
             joining_regions: Vec::new(),
             settings_due_at: Time(0),

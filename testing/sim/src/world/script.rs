@@ -87,7 +87,7 @@ impl World {
     #[track_caller]
     pub fn replay(&mut self, region: Origin, shards: &[u32]) -> Vec<AppendId> {
         let session = self.new_session(region);
-        let reader = self.read(session, shards, Start::Oldest, Until::End);
+        let reader = self.read(session, shards, Start::Remains, Until::End);
         self.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
         assert_eq!(self.reading(reader).ending, Some(Ok(())));
         self.reading(reader).delivered.clone()

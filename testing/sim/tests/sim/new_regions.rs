@@ -111,6 +111,63 @@ fn read(world: &mut World, region: Origin, start: Start) -> Result<Vec<AppendId>
     world.reading(id).ending.clone().unwrap().map(|()| world.reading(id).delivered.clone())
 }
 
+/// West writes to shard 0, and east then writes to it, having seen that. Returns west's entries.
+fn causes_in_west_and_effects_in_east(world: &mut World) -> Vec<AppendId> {
+    let session = world.new_session(WEST);
+    let causes = world.append_in_turn(session, 0, 5);
+    world.run_for(SECOND);
+    fill(world, 0);
+    causes
+}
+
+/// BUG-3155. West's entries are older than those of east's that the new region never gets.
+#[test]
+fn a_read_from_the_oldest_entry_of_a_new_region_fails_rather_than_leave_a_hole() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    let mut left = causes_in_west_and_effects_in_east(&mut world);
+    expire(&mut world, EAST);
+    left.extend(append(&mut world));
+    let new = add_region(&mut world, None);
+    assert!(matches!(read(&mut world, new, Start::Oldest), Err(ReadError::Holes { .. })));
+    assert_eq!(read(&mut world, new, Start::Remains), Ok(left));
+}
+
+/// BUG-3155. Both regions have trimmed the shard, and compaction has erased only some of that.
+#[test]
+fn so_it_does_if_the_new_region_finds_tombstones_for_only_some_of_what_is_trimmed() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    let session = world.new_session(WEST);
+    let causes = world.append_in_turn(session, 0, 5);
+    world.run_for(60 * SECOND);
+    let effects = fill(&mut world, 0);
+    [EAST, WEST].into_iter().for_each(|region| trim(&mut world, region, &[0]));
+    let later = append(&mut world);
+    let new = add_region(&mut world, None);
+    let left = read(&mut world, new, Start::Remains).unwrap();
+    assert!(left.starts_with(&causes) && !left.contains(&effects[0]), "there is no hole: {left:?}");
+    assert!(left.ends_with(&later));
+    assert!(matches!(read(&mut world, new, Start::Oldest), Err(ReadError::Holes { .. })));
+
+    // The region's own retention passes the hole.
+    expire(&mut world, new);
+    let last = append(&mut world);
+    assert_eq!(read(&mut world, new, Start::Oldest), Ok(last));
+}
+
+/// BUG-3155. Each origin has dropped all that came before what the other has dropped.
+#[test]
+fn it_does_not_fail_if_what_is_left_is_whole() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    causes_in_west_and_effects_in_east(&mut world);
+    [EAST, WEST].into_iter().for_each(|region| expire(&mut world, region));
+    let session = world.new_session(WEST);
+    let mut left = world.append_in_turn(session, 0, 5);
+    world.run_for(SECOND);
+    left.extend(append(&mut world));
+    let new = add_region(&mut world, None);
+    assert_eq!(read(&mut world, new, Start::Oldest), Ok(left));
+}
+
 #[test]
 fn a_region_that_joins_while_cut_off_from_an_origin_waits_for_what_a_third_has_trimmed() {
     let (mut world, entries) = cluster(&[3, 3, 3]);

@@ -31,7 +31,7 @@ impl LazyReader {
             session: session.clone(),
             watch: DeletionWatch::new(&shards),
             shards,
-            start,
+            start: start.for_group(),
             until,
             stage: ReaderStage::New,
         }

@@ -18,7 +18,7 @@ use super::{
     PLAN_INTERVAL_RECORDS, PLAN_INTERVAL_RECORDS_EACH, PendingWrite, SESSION_TIMEOUT, STANDBY_PLAN_INTERVAL,
     encode_record, poll_append,
 };
-use crate::machine::{ClientCore, Conditions, Start, Until};
+use crate::machine::{ClientCore, Conditions, Until};
 use crate::{AppendError, GroupError, Topic};
 
 impl MemberCore {
@@ -193,7 +193,7 @@ impl MemberCore {
                 GroupState::new(self.topics.names(), progress, terms)
             }
         };
-        if !self.has_joined && matches!(self.options.start, Start::Oldest) && state.progress.may_set_floor() {
+        if !self.has_joined && self.options.start.is_oldest() && state.progress.may_set_floor() {
             let Poll::Ready(oldest) = self.poll_start(client, now, waker)? else { return Ok(None) };
             state.progress.set_floor(Places::new(self.topics.topics().map(Topic::id).collect(), &oldest));
         }

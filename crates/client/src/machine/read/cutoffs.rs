@@ -19,6 +19,8 @@ pub struct FindCutoffs {
     witnesses: BTreeSet<(Stream, NodeId)>,
     began_at: Option<Time>,
     found: BTreeMap<Shard, PerOrigin<Stamp>>,
+    /// The cutoffs that the region took over from others as it joined.
+    pub missed: Vec<SharedCutoff>,
     /// The furthest horizons on each topic's lanes. None is the numbered shards.
     expired: BTreeMap<Option<TopicId>, Expired>,
 }
@@ -83,8 +85,9 @@ impl FindCutoffs {
         let call = self.calls.entry((stream, witness)).or_insert_with(|| Some(ctx.ask(target, request)));
         match call.and_then(|call| ctx.calls.take(call)) {
             None => {}
-            Some(Response::Cutoffs { cutoffs, expired, .. }) => {
+            Some(Response::Cutoffs { cutoffs, expired, missed, .. }) => {
                 *call = None;
+                self.missed.extend(missed);
                 let topics = match selection {
                     Selection::All => BTreeSet::from([None]),
                     Selection::Only(shards) => shards.iter().map(|shard| shard.topic()).collect(),

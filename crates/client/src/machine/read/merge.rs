@@ -37,6 +37,8 @@ pub enum Stop {
     Finished,
     /// It has met a tombstone from this origin, or an entry the record of whose admission is gone.
     Trimmed(Origin),
+    /// It has come to an entry that a missing one from this origin may have followed.
+    Hole(Origin),
     /// It has come to a gap in these shards.
     Lost(Damage, Selection),
     Failed(ReadError),

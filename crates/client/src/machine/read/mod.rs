@@ -13,6 +13,7 @@ mod deps;
 mod end;
 mod failures;
 mod frontier;
+mod holes;
 mod landmark;
 mod lead;
 mod lease;
@@ -169,7 +170,11 @@ impl ReaderCore {
         loop {
             let next = self.next.get_or_insert_with(|| {
                 client.close(pass.mailbox);
-                let start = if pass.is_seeking { Start::Oldest } else { Start::Bookmark(pass.bookmark()) };
+                let start = match (pass.is_seeking, &pass.holes) {
+                    (true, Some(_)) => Start::Oldest,
+                    (true, None) => Start::Remains,
+                    (false, _) => Start::Bookmark(pass.bookmark()),
+                };
                 let next =
                     client.begin(now, OpenPass::new(&pass.session, pass.scope.0.clone(), start, pass.until));
                 pass.mailbox = next.mailbox();
@@ -178,7 +183,7 @@ impl ReaderCore {
             let Some(opened) = next.poll(client, now) else { return false };
             self.next = None;
             match opened {
-                Ok(next) => *pass = next,
+                Ok(next) => *pass = next.after(pass),
                 Err(error) if error.is_retryable() && pass.until == Until::Forever => continue,
                 Err(error) => (pass.ending, pass.needs_reopening) = (Some(Err(error)), false),
             }

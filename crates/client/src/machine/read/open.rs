@@ -12,6 +12,7 @@ use sennit_wire::{
 use super::cutoffs::FindCutoffs;
 use super::deps::FindDeps;
 use super::end::EndSearch;
+use super::holes::Holes;
 use super::pass::{Pass, Until};
 use super::place::{place_of, skip_admitted};
 use super::scope::Scope;
@@ -33,8 +34,11 @@ pub enum Start {
     /// With the first entry that the shards ever had. The read fails with [`ReadError::Trimmed`] if
     /// retention or a trim has dropped any of them. Use this to rebuild state.
     Beginning,
-    /// With the oldest entries that are left on each shard, without saying whether there were earlier ones.
+    /// With the oldest entries that are left on each shard, without saying whether there were earlier ones. In a region
+    /// that was added or restored, the read fails with [`ReadError::Holes`] if later ones may be missing too.
     Oldest,
+    /// Like [`Self::Oldest`], but it gives what is left even then. Use this to salvage entries.
+    Remains,
     /// After everything acknowledged or delivered before the read was asked for, and before
     /// anything appended once it is open.
     End,
@@ -54,16 +58,29 @@ pub enum Start {
     Offset(u64),
 }
 
-/// `beginning`, `oldest`, `end`, a bookmark, a stamp, a date, a time in RFC 3339, or an age such as `10m ago`.
+impl Start {
+    /// Whether it is [`Self::Oldest`] or [`Self::Remains`], whose place a reader finds only as it reads.
+    pub fn is_oldest(&self) -> bool {
+        matches!(self, Self::Oldest | Self::Remains)
+    }
+
+    /// A group that starts from the oldest entries has chosen to go on without those that are missing.
+    pub(crate) fn for_group(self) -> Self {
+        if self.is_oldest() { Self::Remains } else { self }
+    }
+}
+
+/// `beginning`, `oldest`, `remains`, `end`, a bookmark, a stamp, a date, a time in RFC 3339, or an age such as `10m ago`.
 impl FromStr for Start {
     type Err = Malformed;
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
-        let complaint = "a start is 'beginning', 'oldest', 'end', an undamaged bookmark, a stamp such as \
-                         41.1250.3.0, or a time such as 2027-01-31T09:30:00Z or '10m ago'";
+        let complaint = "a start is 'beginning', 'oldest', 'remains', 'end', an undamaged bookmark, a stamp \
+                         such as 41.1250.3.0, or a time such as 2027-01-31T09:30:00Z or '10m ago'";
         match text {
             "beginning" => Ok(Self::Beginning),
             "oldest" => Ok(Self::Oldest),
+            "remains" => Ok(Self::Remains),
             "end" => Ok(Self::End),
             _ => (text.parse().ok().map(Self::Bookmark))
                 .or_else(|| text.parse().ok().map(Self::Stamp))
@@ -149,7 +166,7 @@ impl OpenPass {
             Start::Bookmark(bookmark) => {
                 bookmark.is_from_oldest && bookmark.delivered == PerOrigin::default()
             }
-            start => matches!(start, Start::Oldest),
+            start => start.is_oldest(),
         }
     }
 
@@ -272,6 +289,7 @@ impl OpenPass {
             reader.anchor_start(ctx.view);
         }
         (reader.is_seeking, reader.find_cutoffs) = (is_seeking, is_seeking.then(FindCutoffs::default));
+        reader.holes = (is_seeking && !matches!(self.start, Start::Remains)).then(Holes::default);
         Ok(reader)
     }
 

@@ -12,6 +12,7 @@ use super::cursor::Cursor;
 use super::cutoffs::{FindCutoffs, skip_cutoffs};
 use super::end::EndSearch;
 use super::failures::{forbidden, trimmed};
+use super::holes::Holes;
 use super::lead::Lead;
 use super::merge::{BATCH_ENTRIES, Merge, Stop};
 use super::place::{keep_newer, skip_admitted};
@@ -60,6 +61,8 @@ pub struct Pass {
     pub lead: Option<Lead>,
     /// While it is seeking, and has yet to hear how far each shard is trimmed.
     pub find_cutoffs: Option<FindCutoffs>,
+    /// What it must not give, if it began with the oldest entries and allows no holes.
+    pub holes: Option<Holes>,
     /// While it is seeking: the nodes that have answered its reads.
     witnesses: BTreeSet<(Stream, NodeId)>,
     /// It has an end, but began before that could be found.
@@ -112,6 +115,7 @@ impl Pass {
             is_seeking: false,
             lead: None,
             find_cutoffs: None,
+            holes: None,
             witnesses: BTreeSet::new(),
             end_search: None,
             following_since: None,
@@ -125,6 +129,11 @@ impl Pass {
             resume_search: None,
             raises: Raises::default(),
         })
+    }
+
+    /// Keeps what the pass that it replaces had learned of holes.
+    pub fn after(self, old: &mut Self) -> Self {
+        Self { holes: old.holes.take(), ..self }
     }
 
     /// Records which history the reader's start is in. The client has seen a record at or beyond it.
@@ -212,7 +221,14 @@ impl Pass {
             self.raises.move_past(&mut self.bookmark);
         }
         let before = self.merge.position;
+        let merged = self.ready.len();
         self.stop = self.merge.run(&mut self.ready).err();
+        if let Some((place, origin)) = self.find_hole(merged) {
+            // A reader that has yet to give an entry gives none.
+            self.ready.truncate(if self.is_seeking { 0 } else { place });
+            (self.lead, self.stop) = (None, Some(Stop::Hole(origin)));
+            return;
+        }
         self.is_merged = self.ready.len() < BATCH_ENTRIES && self.stop.is_none() && self.is_follower();
         for cursor in self.merge.local.iter().chain(&self.merge.remote) {
             let origin = cursor.stream.origin;
@@ -231,6 +247,14 @@ impl Pass {
                 None => self.is_seeking = false,
             }
         }
+    }
+
+    /// The first ready entry, from this one on, that a missing entry may have followed, and the origin of that.
+    fn find_hole(&self, from: usize) -> Option<(usize, Origin)> {
+        let holes = self.holes.as_ref().filter(|it| !it.is_empty())?;
+        let here = self.merge.local[0].stream.origin;
+        let mut entries = self.ready.iter().enumerate().skip(from);
+        entries.find_map(|(place, it)| Some((place, holes.after(it, here)?)))
     }
 
     /// Makes the entries that were held back ready, once the reader is far enough ahead of retention or has ended.
@@ -279,6 +303,7 @@ impl Pass {
             None => self.exchange_messages(ctx).map(Some),
             Some(Stop::Finished) => Ok(None),
             Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
+            Some(Stop::Hole(origin)) => Err(ReadError::Holes { region: ctx.view.region_name(origin) }),
             Some(Stop::Lost(..)) if self.resume_search.is_some() => self.exchange_messages(ctx).map(Some),
             Some(Stop::Lost(damage, selection)) => {
                 ctx.cancel_all();
@@ -372,7 +397,10 @@ impl Pass {
             if is_trimmed || self.bookmark.began.iter().any(|(origin, _)| origin != ctx.view.origin) {
                 self.find_cutoffs.iter().for_each(|find| find.skip_expired(&mut self.bookmark));
             }
-            (self.find_cutoffs, has_news) = (None, true);
+            if let (Some(find), Some(holes)) = (self.find_cutoffs.take(), &mut self.holes) {
+                holes.note_missed(find.missed);
+            }
+            has_news = true;
             if !before.covers(&self.bookmark) {
                 self.move_on(ctx);
             }
@@ -452,6 +480,8 @@ impl Pass {
                         start[origin] = start[origin].max(last.clock);
                         if origin == here {
                             skip_admitted(start, &last.deps);
+                        } else if let Some(holes) = &mut self.holes {
+                            holes.note_trim(origin, &last);
                         }
                     }
                     ReadAnswer::Trimmed(_) => return Err(trimmed(ctx, origin)),

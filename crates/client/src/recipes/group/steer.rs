@@ -41,7 +41,8 @@ impl Client {
     pub async fn reset_group(&self, name: &str, to: Start) -> Result<(), GroupError> {
         let mut loaded = self.load_group(name, Tolerance::Expiry).await?;
         let before = loaded.state(name)?.clone();
-        let mut reader = self.session().read(&self.topics_of(&before).await?, to, Until::End).await?;
+        let mut reader =
+            self.session().read(&self.topics_of(&before).await?, to.for_group(), Until::End).await?;
         poll_fn(|context| reader.poll_output(context)).await;
         let start = reader.bookmark();
         reader.next().await.transpose().map_err(GroupError::Read)?;

@@ -33,7 +33,7 @@ pub struct ShardReader {
 
 impl ShardReader {
     pub async fn open(session: &Session, shard: Shard) -> Result<Self, ReadError> {
-        let reader = session.read([shard], Start::Oldest, Until::End).await?;
+        let reader = session.read([shard], Start::Remains, Until::End).await?;
         Ok(Self { session: session.clone(), shard, reader, has_begun: false, losses_passed: 0 })
     }
 

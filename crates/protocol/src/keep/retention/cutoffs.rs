@@ -206,6 +206,36 @@ pub(super) fn raise_shards(
     }
 }
 
+/// Takes over the cutoffs of entries that were trimmed before this region could copy them.
+pub(super) fn raise_missed(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    origin: Origin,
+    shards: ShardStamps,
+) {
+    let newest = shards.iter().map(|(_, stamp)| stamp).max().unwrap_or_default();
+    if newest > builder.state.retention.missed[origin] {
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::Missed(origin, newest))));
+    }
+    raise_shards(ctx, builder, origin, shards.into_iter());
+}
+
+/// The selected shards' cutoffs that were taken over so, and that no trim of the region's own has passed.
+pub(crate) fn missed_of(state: &LaneState, stream: Stream, selection: &Selection) -> Vec<SharedCutoff> {
+    let Some(cutoffs) = state.retention.cutoffs.get(&stream.origin) else { return Vec::new() };
+    let newest = state.retention.missed[stream.origin];
+    if newest == Stamp::ZERO {
+        return Vec::new();
+    }
+    let missed =
+        cutoffs.shards.iter().filter(|(shard, stamp)| *stamp <= newest && selection.contains(*shard));
+    SharedCutoff::group(missed.map(|(shard, stamp)| {
+        let mut place = OrderPlace::default();
+        place[stream.origin] = stamp;
+        (shard, place)
+    }))
+}
+
 /// The lanes that have some origin's entries of the shard.
 fn lanes_of(ctx: &NodeContext, shard: Shard) -> impl Iterator<Item = Lane> {
     ctx.setup.cluster.origins().map(move |origin| ctx.setup.layout.of(origin).lane_of(shard))

@@ -28,8 +28,8 @@ use sennit_wire::{
     Time,
 };
 
-pub(crate) use self::cutoffs::{cutoffs_of, expired_of};
-use self::cutoffs::{drop_unused_ages, log_expired, raise_shards, topic_ages, trim_shards, within};
+pub(crate) use self::cutoffs::{cutoffs_of, expired_of, missed_of};
+use self::cutoffs::{drop_unused_ages, log_expired, raise_missed, topic_ages, trim_shards, within};
 use self::deleted::DeletedSweep;
 use self::grace::{GraceClock, grace_age, has_grace};
 use self::policy::{Policy, is_in_doubt};
@@ -277,7 +277,7 @@ impl Trimmer {
             RetentionMessage::Missed(origin, point) => self.handle_missed(ctx, builder, origin, *point),
             RetentionMessage::MissedCutoffs(origin, missed) => {
                 tracing::info!(lane = %self.lane, %origin, "entries were trimmed before this region could copy them");
-                raise_shards(ctx, builder, origin, missed.shards.into_iter());
+                raise_missed(ctx, builder, origin, missed.shards);
             }
             RetentionMessage::MissedRestores(origin, points) => {
                 if points.len() > builder.state.restore_points(origin).len() {

@@ -78,6 +78,8 @@ impl EpochAdvancer {
         self.provenance.handle_answer(ctx, ticket, &answer);
         if let Some(remote) = self.remotes.iter_mut().find(|remote| remote.origin() == origin) {
             remote.handle_answer(ctx, ticket, answer);
+        } else {
+            self.remote_topics.prefix.handle_answer(ctx, ticket, answer);
         }
         self.is_dirty = true;
     }

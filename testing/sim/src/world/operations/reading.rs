@@ -64,7 +64,7 @@ impl World {
     pub fn read(&mut self, session: SessionId, shards: &[u32], start: Start, until: Until) -> ReaderId {
         let told = match start {
             Start::Beginning => history::Start::Beginning,
-            Start::Oldest => history::Start::Oldest,
+            Start::Oldest | Start::Remains => history::Start::Oldest,
             Start::End => history::Start::End,
             _ => panic!("the history must know more; use `resume_reading` or `read_sets`"),
         };
@@ -260,6 +260,11 @@ impl World {
                 let Reading { session, ids, bookmark, .. } = self.reading(id);
                 // A search for a start can be told too.
                 self.checks.kept.judge_told_trimmed(self.now, self.home_of(*session), ids, bookmark.as_ref());
+                Ending::Trimmed
+            }
+            Err(ReadError::Holes { .. })
+                if self.is_restored || self.home_of(self.reading(id).session).0 >= self.first_regions =>
+            {
                 Ending::Trimmed
             }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,

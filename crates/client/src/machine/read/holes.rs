@@ -1,0 +1,59 @@
+//! A reader from the oldest entries gives no entry that a missing one may have followed.
+//!
+//! A region's own retention takes a prefix of its order, and the reader begins beyond that. But a region that was added or
+//! restored takes over each stream's trim as it finds it, and those need not add up to a prefix:
+//!
+//! ```text
+//! what happened       far 1 ──▶ east 1 ──▶ far 2 ──▶ east 2
+//! the new region has  far 1                far 2      east 2     since east's retention is the shorter
+//! ```
+//!
+//! To begin after `east 1` would hide `far 1`, which the region must keep. So the read fails, and
+//! [`Start::Remains`](super::Start::Remains) gives all three. See journal/621.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Origin, PerOrigin, Shard, SharedCutoff, Stamp, StreamState};
+
+use super::admissions::admitted;
+use crate::machine::Entry;
+
+#[derive(Debug, Default)]
+pub struct Holes {
+    /// For each origin: the newest of its entries that a dropped one may have followed, and that dropped one's origin.
+    followed: BTreeMap<Origin, (Stamp, Origin)>,
+    /// How far each shard was trimmed before its entries could be copied here. Nothing says what those had seen.
+    missed: BTreeMap<Shard, PerOrigin<Stamp>>,
+}
+
+impl Holes {
+    /// `last` has the dependencies of the stream's last dropped record, and the stamp of the reader's newest dropped entry.
+    pub fn note_trim(&mut self, origin: Origin, last: &StreamState) {
+        for (other, _) in last.deps.iter().filter(|(other, _)| *other != origin) {
+            // A cause has a lower stamp than its effect.
+            let seen = (admitted(&last.deps, other).min(last.clock), origin);
+            self.followed.entry(other).and_modify(|newest| *newest = seen.max(*newest)).or_insert(seen);
+        }
+    }
+
+    pub fn note_missed(&mut self, missed: Vec<SharedCutoff>) {
+        for SharedCutoff { shards, place, .. } in missed {
+            shards.into_iter().for_each(|shard| self.missed.entry(shard).or_default().merge(&place));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.followed.is_empty() && self.missed.is_empty()
+    }
+
+    /// The origin of a missing entry that may have followed this one. What a region missed followed none of its own.
+    pub fn after(&self, entry: &Entry, here: Origin) -> Option<Origin> {
+        let (stamp, own) = (entry.stamp, entry.origin());
+        let trimmed = self.followed.get(&own).filter(|(seen, _)| stamp <= *seen).map(|(_, origin)| *origin);
+        trimmed.or_else(|| {
+            let places = entry.shards().iter().filter_map(|shard| self.missed.get(shard));
+            let mut cutoffs = places.flat_map(PerOrigin::iter).filter(|_| own != here);
+            cutoffs.find(|(origin, cutoff)| *origin != own && stamp < *cutoff).map(|(origin, _)| origin)
+        })
+    }
+}
