@@ -21,6 +21,7 @@ These were run singly, on two or four cores of a busy machine. So the CPU times 
 | `quick_tests`: the protocol's | 4 | 36 | 162 | |
 | `chaos` and `recipes`, each | 2 | 180 | Over 350 | From runs of 20 s, which filled both cores. They wrote 11 and 47 MB a second. |
 | `old_releases`, the recordings alone | 2 | 185 | 331 | |
+| `kafka_clients` | 2 | 539 | 643 | In two processes, on 0.6.0. It left 4.6 GB of folders, which a run that passes now deletes. |
 | `python_tests` | 2 | 69 | 81 | |
 | `reproductions` | 2 | 49 | 15 | |
 | `console` | 2 | 22 | 7 | |
