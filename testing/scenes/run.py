@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs scenes, and judges each by the targets in pass.toml. It exits 0 only if all pass, and marks a missed target with "!"."""
+"""Runs scenes, and judges each by the pass.toml beside it. It exits 0 only if all pass, and marks a missed target with "!"."""
 
 import argparse
 import contextlib
@@ -18,11 +18,11 @@ HERE = Path(__file__).resolve().parent
 HUNG_AFTER_S = 300
 
 
-def bench(program: Path, scene: str, parent: Path) -> dict[str, Any]:
+def bench(program: Path, scene: Path, parent: Path) -> dict[str, Any]:
     """Runs a scene on a cluster of its own, and returns its figures."""
     environment = {key: value for key, value in os.environ.items() if key != "SENNIT_CLUSTER"}
     with tempfile.TemporaryDirectory(prefix="scene-", dir=parent, ignore_cleanup_errors=True) as data:
-        command = [str(program), "bench", str(HERE / f"{scene}.toml"), "--json", "--dir", data]
+        command = [str(program), "bench", str(scene), "--json", "--dir", data]
         pipe = subprocess.PIPE
         with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, env=environment, start_new_session=True) as child:
             try:
@@ -71,15 +71,29 @@ def short(number: float | None) -> str:
     return f"{number / 1e3:.4g}k" if number >= 1e4 else f"{number:.4g}"
 
 
+def scenes() -> dict[str, tuple[Path, dict[str, Any]]]:
+    """Each scene's file and targets, by its name."""
+    found = {}
+    for file in sorted(HERE.rglob("pass.toml"), reverse=True):
+        targets = tomllib.loads(file.read_text())
+        common = targets.pop("all") | {"violations": {"max": 0}}
+        found |= {name: (file.with_stem(name), own | common) for name, own in targets.items()}
+    return found
+
+
+def busiest_threads(figures: dict[str, Any]) -> list[str]:
+    threads = filter(None, (figures["busiest_server_thread"], figures["busiest_generator_thread"]))
+    return [f"[{thread['name']}: {thread['mean_percent']:.0f}%]" for thread in threads]
+
+
 def main() -> int:
-    targets = tomllib.loads((HERE / "pass.toml").read_text())
-    common = targets.pop("all") | {"violations": {"max": 0}}
+    known = scenes()
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenes", nargs="*", help=f"by default all of: {' '.join(targets)}")
+    parser.add_argument("scenes", nargs="*", help=f"by default all of: {' '.join(known)}")
     parser.add_argument("--program", type=Path, default=HERE / "../../target/release/sennit")
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where the nodes keep their data, up to 40 GB of it")
     arguments = parser.parse_args()
-    if unknown := set(arguments.scenes) - set(targets):
+    if unknown := set(arguments.scenes) - set(known):
         parser.error(f"there is no scene {min(unknown)}")
     if not arguments.program.is_file():
         parser.error(f"{arguments.program} is missing; run `cargo build --release`")
@@ -87,15 +101,17 @@ def main() -> int:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     have_all_passed = True
-    for scene in arguments.scenes or targets:
+    for scene in arguments.scenes or known:
+        file, targets = known[scene]
         try:
-            figures = bench(arguments.program.resolve(), scene, arguments.dir)
-            verdicts = [judge(figures, path, target) for path, target in (targets[scene] | common).items()]
+            figures = bench(arguments.program.resolve(), file, arguments.dir)
+            verdicts = [judge(figures, path, target) for path, target in targets.items()]
+            notes = busiest_threads(figures)
         except subprocess.SubprocessError as error:
-            verdicts = [(False, str(error))]
+            verdicts, notes = [(False, str(error))], []
         has_passed = all(is_met for is_met, _ in verdicts)
         have_all_passed &= has_passed
-        print(scene, "PASS" if has_passed else "FAIL", *(word for _, word in verdicts), flush=True)
+        print(scene, "PASS" if has_passed else "FAIL", *(word for _, word in verdicts), *notes, flush=True)
     return 0 if have_all_passed else 1
 
 

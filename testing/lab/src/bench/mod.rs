@@ -23,6 +23,7 @@ mod run;
 mod settings;
 mod site;
 mod status_check;
+mod threads;
 pub mod workload;
 
 use std::io;
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use faults::Nemesis;
-use futures::future::{join_all, join3, join4, try_join_all};
+use futures::future::{join, join_all, join3, join4, try_join_all};
 use monitor::Monitor;
 use results::Count;
 pub use results::{Figures, Percentiles, Replay, ReplayCost, Results, Wait};
@@ -41,6 +42,7 @@ use sennit_checker::Event;
 pub use settings::{Part, Settings};
 use site::Site;
 use status_check::StatusCheck;
+pub use threads::ThreadLoad;
 pub use workload::{BadWorkload, Workload};
 
 use crate::cluster::ClusterError;
@@ -132,8 +134,9 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
         network::watch(run, site.local.as_deref()),
         join_all(monitors.iter().map(|monitor| monitor.watch(run))),
     );
+    let playing = play(run, &nemesis, status_check, &clients, writers, readers);
     tokio::select! {
-        () = play(run, &nemesis, status_check, &clients, writers, readers) => Ok(()),
+        _ = join(playing, threads::watch(run, site.local.as_deref())) => Ok(()),
         _ = watching => unreachable!("watching never ends"),
     }
 }

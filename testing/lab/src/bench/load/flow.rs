@@ -13,8 +13,8 @@ use super::pace::Pacer;
 use crate::bench::check::Role;
 use crate::bench::results::{Count, Wait};
 
-/// The most that a flow submits, on time and from each backlog, before the connections get a turn.
-const STEP_ENTRIES: usize = 2048;
+/// The most that a flow submits, flat out and from each backlog, before the connections get a turn.
+const STEP_FLAT_OUT_ENTRIES: usize = 2048;
 const STEP_OVERDUE_ENTRIES: usize = 512;
 
 pub struct Flow {
@@ -52,14 +52,18 @@ impl Flow {
     /// Returns whether more is due, and has room, than one step takes.
     pub fn submit_due(&mut self, in_flight: &mut InFlight, random: &mut Rng, now_us: u64) -> bool {
         self.chooser.set_time(now_us);
-        let mut is_behind = self.overdue > 0 && self.submit_overdue(in_flight, now_us);
-        for count in 1..=STEP_ENTRIES {
+        let is_behind = self.overdue > 0 && self.submit_overdue(in_flight, now_us);
+        // A paced step takes all that is due. So a late thread fills larger batches, as its clients would, and catches up.
+        let most = match self.tempo {
+            Tempo::Paced(_) => usize::MAX,
+            Tempo::FlatOut { .. } => STEP_FLAT_OUT_ENTRIES,
+        };
+        for _ in 0..most {
             if !self.submit_next(in_flight, random, now_us) {
-                break;
+                return is_behind;
             }
-            is_behind |= count == STEP_ENTRIES;
         }
-        is_behind
+        true
     }
 
     /// Returns whether there may be another.

@@ -10,6 +10,7 @@ mod in_flight;
 mod pace;
 mod random_client;
 mod reactions;
+mod sizing;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,15 +25,13 @@ pub(super) use reactions::{CausalTrigger, Causes};
 use sennit::Client;
 use sennit_checker::Event;
 use sennit_wire::{Origin, Shard};
+use sizing::Demand;
 
 use super::check::{Failure, Label, MIN_PAYLOAD_BYTES, Place, Role};
 use super::results::Count;
 use super::run::{Gate, Run, Worker};
 use super::workload::FaultKind;
 
-const APPENDS_PER_THREAD: f64 = 750_000.0;
-/// An atomic append is watched alone, and costs a generator about as much as this many others.
-const ATOMIC_WORK: f64 = 7.0;
 const FLAT_OUT_THREADS: usize = 4;
 
 /// Starts every writer of this process, and returns them with the way to prompt those that react.
@@ -62,14 +61,18 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
 
     let shared_out =
         |total: usize| total.div_ceil(run.cluster.regions.len() * usize::from(run.part.count)).max(1);
-    let atomic_share = if load.conditional { 1.0 } else { load.atomic_share };
-    let peak_work = peak_rate * (1.0 + atomic_share * (ATOMIC_WORK - 1.0));
-    let wanted =
-        if load.flat_out { FLAT_OUT_THREADS } else { (peak_work / APPENDS_PER_THREAD).ceil() as usize };
-    let threads = load.threads.map_or(wanted.max(1), shared_out);
     let nodes = run.cluster.regions[usize::from(origin.0)].nodes.len().max(1);
-    let clients =
-        load.clients.map_or(shared_out(load.connections).div_ceil(nodes), shared_out).div_ceil(threads);
+    let clients = load.clients.map_or(shared_out(load.connections).div_ceil(nodes), shared_out);
+    let demand = Demand {
+        appends_per_s: peak_rate,
+        atomic_share: if load.conditional { 1.0 } else { load.atomic_share },
+        clients,
+        lanes: usize::from(run.cluster.layout().lanes),
+        nodes,
+    };
+    let least_threads = load.threads.map_or(if load.flat_out { FLAT_OUT_THREADS } else { 1 }, shared_out);
+    let threads = demand.threads().max(least_threads);
+    let clients = clients.div_ceil(threads);
     let [sessions, window] = [load.sessions, load.window].map(|total| shared_out(total).div_ceil(threads));
 
     let start_thread = |thread: usize| {
@@ -83,7 +86,7 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
             Flow::new(chooser.clone(), tempo, Role::Ordinary, run.cluster.layout())
         });
         let (flows, gate) = (flows.collect(), gate.clone());
-        run.spawn("generator", async move |run| {
+        run.spawn(&format!("load {}", run.name_of(origin)), async move |run| {
             if let Some(mut generator) =
                 gate.pass(Generator::connect(run, origin, clients, sessions, random).await).await
             {

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::series::Latencies;
 use super::{Count, Incident, NodeRates, Replay, Results, Second, Wait};
+use crate::bench::ThreadLoad;
 use crate::bench::workload::Recipe;
 
 /// Beyond this at p99, the generator's own lateness is a real part of the latencies.
@@ -56,6 +57,8 @@ pub struct Figures {
     pub network_cores: Option<f64>,
     pub generator_peak_rss_mib: Option<f64>,
     pub generator_fell_behind: bool,
+    pub busiest_generator_thread: Option<ThreadLoad>,
+    pub busiest_server_thread: Option<ThreadLoad>,
     pub refused: u64,
     pub unknown: u64,
     pub unsent: u64,
@@ -183,6 +186,8 @@ impl Results {
             generator_peak_rss_mib: ratio(self.generator_peak_rss_bytes as f64, f64::from(1 << 20)),
             generator_fell_behind: p99_ms(Wait::Lateness)
                 .is_some_and(|late_ms| late_ms > TOLERABLE_LATENESS_MS),
+            busiest_generator_thread: self.busiest_generator_thread.clone(),
+            busiest_server_thread: self.busiest_server_thread.clone(),
             refused: onward.count(Count::Refused),
             unknown: onward.count(Count::Unknown),
             unsent: onward.count(Count::Unsent),

@@ -20,9 +20,9 @@ pub use summary::brief;
 pub use trace::{Sample, Trace};
 pub use traffic::{NodeRates, TrafficLog};
 
-use super::BenchError;
 use super::check::{Seen, Sent, Tag, Violations, audit};
 use super::workload::Recipe;
+use super::{BenchError, ThreadLoad};
 
 /// What one process measured, or several once they are merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +47,9 @@ pub struct Results {
     pub(super) traffic: TrafficLog,
     pub(super) peak_rss_bytes: u64,
     pub(super) generator_peak_rss_bytes: u64,
+    pub(super) busiest_generator_thread: Option<ThreadLoad>,
+    /// None unless the benchmark started the cluster.
+    pub(super) busiest_server_thread: Option<ThreadLoad>,
     /// Those that the audit of `sent` and `seen` will not find again.
     pub(super) violations: Violations,
     pub(super) warnings: BTreeSet<String>,
@@ -121,6 +124,8 @@ impl Results {
         self.rebuilding_ms.extend(other.rebuilding_ms);
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
         self.generator_peak_rss_bytes = self.generator_peak_rss_bytes.max(other.generator_peak_rss_bytes);
+        let threads = [self.busiest_generator_thread, other.busiest_generator_thread];
+        self.busiest_generator_thread = ThreadLoad::busiest(threads.into_iter().flatten());
         self.violations.merge(other.violations);
         self.warnings.extend(other.warnings);
         Ok(self)

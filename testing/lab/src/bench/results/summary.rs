@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::figures::largest;
 use super::{CatchUpCost, Figures, Percentiles, ReplayCost, Wait};
+use crate::bench::ThreadLoad;
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -43,6 +44,15 @@ impl fmt::Display for Figures {
         ];
         for (name, value, unit) in rows {
             value.map_or(Ok(()), |value| writeln!(f, "{name:<24}{:>10} {unit}", brief(value)))?;
+        }
+        let threads = [
+            ("busiest server thread", &self.busiest_server_thread),
+            ("busiest benchmark thread", &self.busiest_generator_thread),
+        ];
+        for (heading, thread) in threads {
+            if let Some(ThreadLoad { name, mean_percent: mean, peak_percent: peak }) = thread {
+                writeln!(f, "{heading:<24}{mean:>10.0} % of a core, and {peak:.0} at its peak: {name}")?;
+            }
         }
 
         writeln!(f, "\n{:<24}{:>10}{:>10}{:>10}{:>10}{:>10}", "ms", "p50", "p99", "p99.9", "max", "count")?;

@@ -41,7 +41,7 @@ pub struct Load {
     pub connections: usize,
     /// Overrides `connections`.
     pub clients: Option<usize>,
-    /// By default, one for every 750,000 appends a second, where an atomic one counts as seven.
+    /// At least this many. A region gets more if its peak of entries, requests and packets needs them.
     pub threads: Option<usize>,
     /// The least time between a generator's looks at its schedule.
     #[serde(with = "humantime_serde")]

@@ -191,7 +191,7 @@ mod tests {
     #[test]
     fn every_shipped_workload_is_sound() {
         let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/workloads");
-        let files = ["", "targets", "drills", "../scenes"]
+        let files = ["", "targets", "drills", "../scenes", "../scenes/fleets"]
             .map(|it| std::fs::read_dir(format!("{folder}/{it}")).unwrap());
         let paths = files.into_iter().flatten().map(|file| file.unwrap().path());
         let paths: Vec<_> = paths
