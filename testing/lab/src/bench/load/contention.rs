@@ -10,6 +10,7 @@ use sennit_wire::{Shard, Stamp};
 
 use super::author::Author;
 use crate::bench::actor::{Actor, ReadStart};
+use crate::bench::readers::excuse;
 use crate::bench::results::Wait;
 use crate::bench::run::{Gate, Run, Worker};
 
@@ -46,7 +47,11 @@ impl Contest<'_> {
             read_start = match self.read_on(&actor, read_start.clone()).await {
                 Ok(further) => further,
                 Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => continue,
-                Err(error) => return run.violation(format!("a contender's read failed: {error}")),
+                Err(error) if excuse(run, "a contender", &error) => {
+                    read_start = ReadStart::END;
+                    continue;
+                }
+                Err(_) => return,
             };
             let bookmark = read_start.bookmark().expect("a reader leaves a bookmark");
             let draft = author.draft(self.shards, run.workload.load.payloads[0].bytes, None);

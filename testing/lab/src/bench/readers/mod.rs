@@ -46,7 +46,7 @@ async fn sleep_through(run: &Run, pause: Option<Pause>) {
 }
 
 /// Reports a reader's error, and returns whether it breaks no promise.
-fn excuse(run: &Run, reader: &str, error: &ReadError) -> bool {
+pub(super) fn excuse(run: &Run, reader: &str, error: &ReadError) -> bool {
     let overtaken = run.may_trim && ending_of(error) == Ending::Trimmed;
     if overtaken {
         run.warn(format!("{reader} was overtaken by retention, so the rest of its entries went unchecked"));
