@@ -342,7 +342,8 @@ impl Server {
                 let lane = ctx.setup.layout.epoch_lane();
                 let is_stopped = self.controller.divergence.is_stopped() || ctx.is_rolled_back();
                 let can_answer = |it: &&Replica| {
-                    (it.serves_reads() || is_stopped && it.is_verified(ctx))
+                    (it.serves_reads() || is_stopped)
+                        && self.known_trims.may_serve(ctx, it)
                         && !it.log().state.catalogue.is_incomplete(ctx)
                 };
                 let response = match self.replicas.last().filter(can_answer) {

@@ -202,7 +202,8 @@ impl Server {
         self.archiver.tick(ctx, &mut self.replicas);
         self.history.tick(ctx, &self.replicas);
         self.mirrors.tick(ctx, &self.replicas, self.history.repairs());
-        self.known_trims.tick(ctx, &self.replicas, &mut self.history);
+        let leader = self.controller.leader(ctx);
+        self.known_trims.tick(ctx, &self.replicas, &mut self.history, leader.is_some());
         self.reads.tick(ctx, |lane| self.replicas[usize::from(lane.0)].serves_reads());
         self.subscriptions.tick(ctx);
         // Each record says that those before it are committed. After a power cut nothing would say so

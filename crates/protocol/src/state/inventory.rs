@@ -44,6 +44,8 @@ impl Verdicts {
 pub(crate) struct Holding {
     /// The newest generation of the lane that these ranges were verified against.
     pub verified: Generation,
+    /// The newest generation of the lane that the node knows of.
+    pub sealed: Generation,
     /// The node has records that its lane has lost, so it can hold nothing of the lane until it starts on an empty folder.
     pub has_diverged: bool,
     /// How far the node knows the lane to have trimmed the stream.
@@ -68,6 +70,11 @@ pub(crate) struct Holding {
 }
 
 impl Holding {
+    /// Whether the node is a member that is up to date.
+    pub fn is_growing(&self) -> bool {
+        self.ranges.iter().any(|(_, state)| *state == RangeState::Growing)
+    }
+
     pub fn has_evicted(&self, index: Index) -> bool {
         self.evicted.iter().any(|(first, last)| (*first..=*last).contains(&index))
     }

@@ -47,31 +47,75 @@ fn impatient(nodes: u16) -> World {
     World::healthy(shape)
 }
 
-#[test]
-fn history_stays_readable_while_a_region_waits_after_a_power_cut() {
-    for missing in (0..4).map(NodeId) {
-        let mut world = World::healthy(Shape::of(&[4, 3], 4, 4));
-        let [session, remote] = [EAST, CENTRAL].map(|region| world.new_session(region));
-        let mut history = append_everywhere(&mut world, remote);
-        world.await_health();
-        history.extend(append_everywhere(&mut world, session));
-        world.run_for(Duration::from_secs(2));
-        cut_power(&mut world, &[missing]);
-        world.run_for(AMPLE);
-        assert_eq!(world.leader(EAST), None);
+/// Cuts the power of a region whose history is an entry on each shard from each region, and starts all but one node.
+fn wait_for(missing: NodeId) -> (World, Vec<AppendId>, Vec<u32>) {
+    let mut world = World::healthy(Shape::of(&[4, 3], 4, 4));
+    let [session, remote] = [EAST, CENTRAL].map(|region| world.new_session(region));
+    let mut history = append_everywhere(&mut world, remote);
+    world.await_health();
+    history.extend(append_everywhere(&mut world, session));
+    world.run_for(Duration::from_secs(2));
+    let is_whole = |shard: &u32| !world.replicas(EAST, Lane(*shard as u16)).contains(&missing);
+    let whole = Vec::from_iter(SHARDS.into_iter().filter(is_whole));
+    cut_power(&mut world, &[missing]);
+    world.run_for(AMPLE);
+    assert_eq!(world.leader(EAST), None);
+    (world, history, whole)
+}
 
+#[test]
+fn a_lane_with_all_its_members_stays_readable_while_a_region_waits_after_a_power_cut() {
+    let mut tried = 0;
+    for missing in (0..4).map(NodeId) {
+        let (mut world, history, whole) = wait_for(missing);
+        if whole.is_empty() {
+            continue;
+        }
+        tried += 1;
+        let on_shards = history.into_iter().zip(SHARDS.into_iter().cycle());
+        let history = Vec::from_iter(on_shards.filter(|(_, shard)| whole.contains(shard)).map(|it| it.0));
         let session = world.new_session(EAST);
-        let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+        let reader = world.read(session, &whole, Start::Beginning, Until::End);
         world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
         assert_eq!(world.reading(reader).delivered, history);
         assert!(matches!(world.reading(reader).ending, Some(Err(ReadError::EndUnknown(_)))));
 
         // A read that began without its end finds it once the region is back.
-        let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+        let reader = world.read(session, &whole, Start::Beginning, Until::End);
         world.run_until("the history", |world| world.reading(reader).delivered == history);
         world.start(missing);
         world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
         assert_eq!(world.reading(reader).ending, Some(Ok(())));
+        world.finish();
+    }
+    assert!(tried > 1);
+}
+
+/// BUG-3304. The disks that have come back may be old copies, and the missing node alone may know of a trim.
+#[test]
+fn the_other_lanes_can_be_read_once_the_missing_node_is_started_or_excluded() {
+    for (missing, is_excluded) in (0..4).flat_map(|node| [(NodeId(node), false), (NodeId(node), true)]) {
+        let (mut world, history, whole) = wait_for(missing);
+        let session = world.new_session(EAST);
+        let rest = Vec::from_iter(SHARDS.into_iter().filter(|shard| !whole.contains(shard)));
+        let reader = world.read(session, &rest, Start::Beginning, Until::End);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        assert_eq!(world.reading(reader).delivered, []);
+        assert!(matches!(world.reading(reader).ending, Some(Err(_))));
+
+        let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+        world.run_for(Duration::from_secs(1));
+        if is_excluded {
+            give(&mut world, AdminCommand::Exclude(missing));
+        } else {
+            world.start(missing);
+        }
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        assert_eq!(world.reading(reader).delivered, history);
+        assert_eq!(world.reading(reader).ending, Some(Ok(())));
+        if is_excluded {
+            world.start(missing);
+        }
         world.finish();
     }
 }

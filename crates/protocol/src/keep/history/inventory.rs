@@ -79,6 +79,7 @@ fn holding(
     let may_leap = replica.serves_reads() && tip.closed < RangeMap::admitted(ctx, stream);
     Holding {
         verified,
+        sealed: replica.generation(),
         has_diverged: false,
         trimmed,
         cutoffs: ctx.store.cutoffs(stream).version,
