@@ -351,8 +351,8 @@ fn an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment() 
     assert!(checkpoints <= 3, "{checkpoints} checkpoints");
 }
 
-/// Packs the records with these options, damages the pack around record 20, and checks that they can all be read.
-fn assert_mends(options: Options, records: &[Record], harm: impl Fn(&Rig, &str, usize)) {
+/// Packs the records with these options, and damages the pack around record 20.
+fn damaged_pack(options: Options, records: &[Record], harm: impl Fn(&Rig, &str, usize)) -> Rig {
     let mut rig = Rig::new(Options { cache_bytes: 0, ..options });
     rig.add_each(records, 1);
     (0..3).for_each(|_| rig.pass_a_minute());
@@ -361,6 +361,11 @@ fn assert_mends(options: Options, records: &[Record], harm: impl Fn(&Rig, &str, 
         let offset = rig.contents(&name).windows(needle.len()).position(|bytes| bytes == needle);
         offset.into_iter().for_each(|offset| harm(&rig, &name, offset));
     }
+    rig
+}
+
+fn assert_mends(options: Options, records: &[Record], harm: impl Fn(&Rig, &str, usize)) {
+    let mut rig = damaged_pack(options, records, harm);
     assert_eq!(rig.ask(REMOTE, from(20), Want::Bundles, 1), Answer::Missing);
     assert_eq!(rig.gaps(REMOTE), [], "whole records were given up");
     let Answer::Records(mended) = rig.ask(REMOTE, from(20), Want::Bundles, 1) else {
@@ -413,11 +418,22 @@ fn a_bad_table_costs_no_extent() {
     });
 }
 
+/// BUG-3098. That is more than the parity can mend.
 #[test]
-#[ignore = "open bug: BUG-3098"]
-#[should_panic(expected = "whole records were given up")]
-fn open_bug_three_bad_sectors_cost_no_whole_block() {
-    assert_mends(Options::default(), &noises(1..=4000), |rig, name, offset| {
-        zero_sectors(rig, name, offset, 3)
-    });
+fn three_bad_sectors_are_reported_as_a_gap_which_a_peers_records_fill() {
+    let records = noises(1..=4000);
+    let mut rig =
+        damaged_pack(Options::default(), &records, |rig, name, offset| zero_sectors(rig, name, offset, 3));
+    assert_eq!(rig.ask(REMOTE, from(20), Want::Bundles, 1), Answer::Missing);
+    let [(first, last)] = rig.gaps(REMOTE)[..] else { panic!("{:?}", rig.gaps(REMOTE)) };
+    let (lost, after) = (&records[first as usize - 1..last as usize], &records[last as usize..]);
+    assert!((first..=last).contains(&20) && after.len() > lost.len(), "{first} to {last}");
+    assert_eq!(rig.ask(REMOTE, from(20), Want::Bundles, 1), Answer::Missing);
+    assert_eq!(entries(&rig.read(REMOTE, last + 1)), entries(after));
+
+    lost.iter().for_each(|record| rig.store.add(record.clone()));
+    rig.settle();
+    let mut rig = rig.restart();
+    assert_eq!(rig.gaps(REMOTE), []);
+    assert_eq!(entries(&rig.read(REMOTE, 1)), entries(&records));
 }
