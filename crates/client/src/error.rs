@@ -371,7 +371,7 @@ pub enum ReadError {
     /// ones. There is no stamp if no later entry was found, or if the read failed while finding its start.
     #[error(
         "records {first} to {last} of lane {lane} from {region} are damaged on every replica, and no region \
-         has a copy; see `sennit status`. To skip them, read from {}",
+         has a copy, or they stand for atomic entries that an overrule lost; see `sennit status`. To skip them, read from {}",
         resume_at.map_or("a later stamp, or from the end".into(), |stamp| format!("the stamp {stamp}"))
     )]
     Damaged { region: String, lane: Lane, first: u64, last: u64, resume_at: Option<Stamp> },

@@ -103,12 +103,13 @@ impl Counting {
             if chunk.newest > self.at || chunk.total.is_none() {
                 for entry in chunk.entries().flatten() {
                     match entry.gap() {
-                        Some(gap) => return Err(Uncountable::Lost(gap.loss)),
-                        None if entry.stamp <= self.at => {}
-                        None if entry.stamp <= self.erased || entry.is_erased(shard) => {
+                        // The gap of an overrule is counted, as one entry.
+                        Some(gap) if chunk.total.is_none() => return Err(Uncountable::Lost(gap.loss)),
+                        _ if entry.stamp <= self.at => {}
+                        _ if entry.stamp <= self.erased || entry.is_erased(shard) => {
                             return Err(Uncountable::Trimmed);
                         }
-                        None => {
+                        _ => {
                             later += 1;
                             if self.following.is_none_or(|first| entry.stamp < first.stamp) {
                                 self.following =

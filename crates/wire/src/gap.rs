@@ -5,6 +5,8 @@
 //!
 //! - Each shard that may have lost an entry has a [`Gap`], at which its readers fail.
 //! - One admission stands for all that were lost. It has the tombstone's flag, and that is how a gap record is known.
+//!
+//! An ordinary record can have gaps too, where an overrule has cost a shard its copy of an atomic entry (A8).
 
 use bytes::Bytes;
 

@@ -65,6 +65,8 @@ pub(crate) struct Holding {
     /// With a bucket: how each range's first extent ends. No range tells where the evicted records before it do, so a
     /// seek by clock needs these to see that it is not among those.
     pub landmarks: Vec<StreamState>,
+    /// Of a local stream: the atomic entries that it shares with each lane that is being overruled (A8).
+    pub shared: BTreeMap<Lane, super::SharedWith>,
     /// Ascending.
     pub ranges: Vec<(HeldRange, RangeState)>,
 }

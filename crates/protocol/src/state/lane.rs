@@ -22,6 +22,7 @@ use super::producers::{ProducedRun, Producers};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::seen_commits::SeenCommits;
+use super::shared_entries::{LostCopies, SharedEntries, SharedInRecord};
 use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
 use super::totals::{Tally, Totals};
@@ -94,6 +95,11 @@ pub(crate) struct LaneState {
     /// Nothing reads this. Stored states have it.
     #[wire(since = 7)]
     pub overrule_places: Vec<OverrulePlace>,
+    #[wire(since = 8)]
+    pub shared: SharedEntries,
+    /// None unless an overrule has cost the lane an atomic entry, or its decision, that another lane may have.
+    #[wire(since = 8)]
+    pub lost_copies: Option<LostCopies>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -212,6 +218,10 @@ pub(crate) enum Change {
     /// Every name's owners have been logged for so many regions.
     #[wire(tag = 55, since = 7)]
     NamesLoggedFor(u8),
+    #[wire(tag = 150, since = 8)]
+    Shared(Box<SharedInRecord>),
+    #[wire(tag = 151, since = 8)]
+    LostCopies(Box<LostCopies>),
 }
 
 impl Change {
@@ -321,6 +331,8 @@ impl LaneState {
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
             Change::DoubtUndatedKeys => self.keys.lost_at_ms = Some(self.keys.clock_ms()),
             Change::OtherLaneOverruled(lane, overrule) => drop(self.keys.overrules.insert(lane, overrule)),
+            Change::Shared(shared) => self.shared.apply(*shared),
+            Change::LostCopies(lost) => self.lost_copies = Some(*lost),
             Change::DoubtKeys => self.doubts_keys = true,
             Change::ForgetKeys(through) => {
                 self.keys.forget_through(through);

@@ -30,6 +30,7 @@ mod restore_point;
 mod retention;
 mod seeded_map;
 mod seen_commits;
+mod shared_entries;
 mod successions;
 mod tags;
 mod totals;
@@ -61,6 +62,7 @@ pub(crate) use self::retention::{
     RetentionState, TrimPoint, age_ms,
 };
 pub(crate) use self::seen_commits::SeenCommits;
+pub(crate) use self::shared_entries::{LostCopies, SharedInRecord, SharedWith};
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
 pub(crate) use self::totals::{ShardTotal, Tallied, Tally, Totals};

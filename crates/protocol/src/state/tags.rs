@@ -33,6 +33,9 @@ pub(crate) enum TagChange {
     /// The head gives the log's `capacity`, so that replicas consult no setting.
     #[wire(tag = 2)]
     Write { tags: Vec<Tag>, stamp: Stamp, capacity: u32 },
+    /// These shards may have lost an entry with any tag, and have a gap with this stamp.
+    #[wire(tag = 3, since = 8)]
+    Forget { shards: Vec<Shard>, stamp: Stamp },
 }
 
 impl TagChange {
@@ -42,6 +45,7 @@ impl TagChange {
             Self::Reserve(.., tagging) => tagging.bytes(),
             Self::Release(..) => 0,
             Self::Write { tags, .. } => size_of_val(&tags[..]),
+            Self::Forget { shards, .. } => size_of_val(&shards[..]),
         }
     }
 }
@@ -60,6 +64,9 @@ impl TagLog {
         match change {
             TagChange::Reserve(coordinator, attempt, tagging) => {
                 self.reserved.insert((coordinator, attempt), tagging);
+            }
+            TagChange::Forget { shards, stamp } => {
+                shards.into_iter().for_each(|it| self.evicted.raise(it, stamp))
             }
             TagChange::Release(coordinator, attempt) => drop(self.reserved.remove(&(coordinator, attempt))),
             TagChange::Write { tags, stamp, capacity } => {
@@ -100,6 +107,7 @@ impl TagIndex {
     pub fn follow(&mut self, log: &TagLog, change: &TagChange) {
         match change {
             TagChange::Reserve(.., tagging) => self.locks.add(tagging),
+            TagChange::Forget { .. } => {}
             TagChange::Release(coordinator, attempt) => {
                 self.locks.remove(&log.reserved[&(*coordinator, *attempt)])
             }

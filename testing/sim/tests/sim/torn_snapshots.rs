@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use sennit::{Bookmark, Conditions, Context, ContextError, Session, Start, Until};
+use sennit::{Bookmark, Conditions, Context, ContextError, ReadError, Session, Start, Until};
 use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage};
 use sennit_sim::{AppendId, Death, Envelope, Fate, Process, SessionId, Shape, World};
 use sennit_storage::MemoryDisk;
@@ -46,7 +46,12 @@ fn a_client_that_has_seen_a_lost_entry_is_told_though_its_newest_entry_survived(
         overrule(&mut world);
         let next = world.append(session, &[1]);
         let next = world.await_append(next);
-        assert!(!world.replay(EAST, &[0]).contains(&deposit));
+        // BUG-4060: shard 0 has lost its half of the transfer too.
+        let session = world.new_session(EAST);
+        let reader = world.read(session, &[0], Start::Beginning, Until::End);
+        world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+        assert!(!world.reading(reader).delivered.contains(&deposit));
+        assert!(matches!(world.reading(reader).ending, Some(Err(ReadError::Damaged { .. }))));
         assert!(next.is_err(), "the client went on, though its deposit is gone");
     }
 }

@@ -113,7 +113,8 @@ impl ResumeSearch {
         let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
         let entries =
             chunks.filter(|chunk| self.selection.contains(chunk.shard)).flat_map(|chunk| chunk.entries());
-        let found = entries.flatten().map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
+        let entries = entries.flatten().filter(|entry| entry.gap().is_none());
+        let found = entries.map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
         if found.is_some() || page.at_end || ctx.has_come(self.deadline) {
             return Some(damaged(ctx, self.damage, found));
         }

@@ -89,6 +89,11 @@ fn holding(
         evicted: ctx.store.evicted(stream).map(RangeInclusive::into_inner).collect(),
         lost_in_bucket: ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner).collect(),
         landmarks,
+        shared: if stream.origin == ctx.setup.origin {
+            log.shared_with_overruled(ctx)
+        } else {
+            BTreeMap::new()
+        },
         ranges,
     }
 }

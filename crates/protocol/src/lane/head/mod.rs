@@ -15,6 +15,7 @@ mod append;
 mod drain;
 mod key_clock;
 mod lending;
+mod lost_copies;
 mod lost_keys;
 mod pipeline;
 mod progress;
@@ -87,8 +88,14 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    /// Opens a generation on top of a log that has every committed record.
-    pub fn open(ctx: &mut NodeContext, log: &Log, placement: &Placement, is_fork: bool) -> Self {
+    /// Opens a generation on top of a log that has every committed record, unless it `may_lack_records` by an overrule.
+    pub fn open(
+        ctx: &mut NodeContext,
+        log: &Log,
+        placement: &Placement,
+        is_fork: bool,
+        may_lack_records: bool,
+    ) -> Self {
         let (lane, last) = (log.lane, ctx.store.last(log.lane).generation);
         assert_eq!(placement.head(), ctx.setup.me, "R2: lane {lane}: the process that opens a generation");
         assert!(placement.overruled || last >= placement.active, "R6: lane {lane} opens on a log of {last}");
@@ -122,6 +129,9 @@ impl Head {
         }
         if placement.overruled && is_epoch_lane {
             doubt_catalogue(ctx, &mut builder);
+        }
+        if may_lack_records && !is_epoch_lane {
+            lost_copies::mark(ctx, &mut builder);
         }
         builder.finish(ctx);
         pipeline.send(ctx, &mut builder);
@@ -329,7 +339,12 @@ impl Head {
             {
                 outbox.add(from, &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }))
             }
-            AtomicMessage::ToParticipant(step) => participant.handle(ctx, builder, tag_queue, from, step),
+            AtomicMessage::ToParticipant(step) => {
+                if matches!(step, ToParticipant::Abort { may_be_lost: true, .. }) {
+                    lost_keys::log_overrules(ctx, builder);
+                }
+                participant.handle(ctx, builder, tag_queue, from, step)
+            }
             AtomicMessage::ToCoordinator(step) => {
                 if let ToCoordinator::Proposed { attempt, .. } = step
                     && pipeline.is_disk_full(ctx)

@@ -13,6 +13,8 @@ mod record_builder;
 mod region_action;
 mod trims;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
@@ -36,7 +38,7 @@ use crate::messages::{
 };
 use crate::state::{
     Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, EntryTimes, GenerationHistory,
-    LaneState, RunName,
+    LaneState, RunName, SharedWith,
 };
 
 #[derive(Debug)]
@@ -112,6 +114,22 @@ impl Log {
             state.apply_record(record, &ctx.setup.tuning).expect("a head writes only valid changes");
         }
         state
+    }
+
+    /// A8: the atomic entries that the state or the tail shares with each other lane that is being overruled.
+    pub fn shared_with_overruled(&self, ctx: &NodeContext) -> BTreeMap<Lane, SharedWith> {
+        let overruled = ctx.map.placements().filter(|(lane, it)| it.overruled && *lane != self.lane);
+        let report = |(lane, _)| {
+            let mut shared = self.state.shared.clone();
+            for change in ctx.store.tail(self.lane).flat_map(Change::all_in).flatten() {
+                if let Change::Shared(in_record) = change {
+                    shared.apply(*in_record);
+                }
+            }
+            let last = ctx.store.tail(self.lane).next_back().map_or(ctx.tip(self.lane), Record::stream_state);
+            (lane, shared.with(ctx.setup.layout, lane, last.clock))
+        };
+        overruled.map(report).collect()
     }
 
     /// C10: has the node know of every commit that the state or the tail follows.

@@ -95,7 +95,8 @@ impl Recovery {
         self.abroad = ends.max().unwrap_or_default();
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && ctx.now - self.began >= OVERRULE_DELAY;
-        if self.is_complete(&ctx.map, mine.last) || (overruled && mine.last == best) {
+        let is_complete = self.is_complete(&ctx.map, mine.last);
+        if is_complete || (overruled && mine.last == best) {
             let is_fork = mine.last.generation.controller_epoch()
                 != self.placement.generation().controller_epoch()
                 || self.placement.overruled
@@ -106,7 +107,7 @@ impl Recovery {
                 overruled || mine.last.generation >= self.placement.active,
                 "R6: a head's log is too old"
             );
-            let mut head = Head::open(ctx, log, &self.placement, is_fork);
+            let mut head = Head::open(ctx, log, &self.placement, is_fork, !is_complete);
             for (node, (theirs, _)) in self.answers.iter().filter(|(node, _)| self.joined.contains(node)) {
                 head.catch_up(ctx, log, *node, theirs, 0);
             }

@@ -1,0 +1,62 @@
+//! A8: an overruled lane may have lost its copy of an atomic entry that other lanes still have.
+//!
+//! A reader of that shard alone would then get the entry's effects without it, and a guard would pass over it. So every lane
+//! [remembers](crate::state::SharedEntries) with which shards it has shared entries, and tells an overruled lane in its
+//! inventories. That lane's first record has a [gap](sennit_wire::Gap) on each shard whose entry is beyond its log. Being in the
+//! log, the gap reaches other regions, the bucket and restores.
+//!
+//! A lane that cannot say is taken to have shared an entry with every shard. See journal/616.
+
+use std::collections::BTreeSet;
+
+use sennit_wire::{Lane, Shard, Stamp};
+
+use crate::context::{NodeContext, RangeMap};
+use crate::lane::log::RecordBuilder;
+use crate::state::SharedWith;
+
+/// Marks the shards that may lack an entry, in the first record of an overruled lane.
+pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let (layout, lane) = (ctx.setup.layout, builder.stream.lane);
+    let (clock, watermark) = (builder.clock.newest(), builder.watermark());
+    let others = || layout.all_lanes().filter(|it| ![lane, layout.epoch_lane()].contains(it));
+    let reports = Vec::from_iter(others().flat_map(|other| reports(ctx, other, lane)));
+
+    let (mut shards, mut stamps) = (BTreeSet::<Shard>::new(), Vec::new());
+    for &(shard, stamp) in reports.iter().flat_map(|it| &it.shards) {
+        if stamp > if builder.agreements.has_reservation_on(shard) { watermark } else { clock } {
+            shards.insert(shard);
+            stamps.push(stamp);
+        }
+    }
+    stamps.extend(reports.iter().map(|it| it.decided).filter(|stamp| *stamp > clock));
+    if reports.iter().any(|it| it.forgotten > watermark) || !others().all(|other| has_told(ctx, other, lane))
+    {
+        let of_topics = builder.state.shard_counts.shards().filter(|shard| layout.lane_of(*shard) == lane);
+        shards.extend(layout.shards_of(lane).chain(of_topics));
+        let holdings = layout.all_lanes().flat_map(|lane| RangeMap::holdings(ctx, ctx.local(lane)));
+        let ranges = holdings.flat_map(|(_, it)| &it.ranges).filter(|(_, state)| state.is_verified());
+        stamps.push(ranges.map(|(range, _)| range.end.clock).fold(clock, Stamp::max));
+    }
+    if let Some(through) = stamps.into_iter().max() {
+        tracing::warn!(%lane, shards = shards.len(), "the lane may have lost its copies of atomic entries");
+        builder.mark_lost_copies(ctx, shards.into_iter().collect(), through);
+    }
+}
+
+fn reports(ctx: &NodeContext, other: Lane, lane: Lane) -> impl Iterator<Item = &SharedWith> {
+    RangeMap::holdings(ctx, ctx.local(other)).filter_map(move |(_, it)| it.shared.get(&lane))
+}
+
+/// Whether the reports cover all that the other lane can go on with: one is from an up-to-date member, or every member has spoken.
+fn has_told(ctx: &NodeContext, other: Lane, lane: Lane) -> bool {
+    let holdings = || RangeMap::holdings(ctx, ctx.local(other));
+    let has_spoken = |node| {
+        let is_live = RangeMap::live(ctx).any(|(live, _)| live == node);
+        let mut own = holdings().filter(|(holder, _)| *holder == node);
+        ctx.map.excluded.contains_key(&node)
+            || (is_live && own.all(|(_, it)| it.has_diverged || it.shared.contains_key(&lane)))
+    };
+    holdings().any(|(_, it)| it.is_growing() && it.shared.contains_key(&lane))
+        || ctx.map.placement(other).is_some_and(|it| it.nodes().all(has_spoken))
+}
