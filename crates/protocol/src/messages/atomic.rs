@@ -44,7 +44,12 @@ pub enum ToParticipant {
     Commit { attempt: Attempt, reservation: Stamp, entry: AtomicEntry },
     /// `may_be_lost`: the coordinator does not know the attempt, and has lost decisions in an overrule.
     #[wire(tag = 2)]
-    Abort { attempt: Attempt, reservation: Stamp, may_be_lost: bool },
+    Abort {
+        attempt: Attempt,
+        reservation: Stamp,
+        #[wire(since = 8)]
+        may_be_lost: bool,
+    },
     /// Asks a lane that seemed to be down whether it can commit again.
     #[wire(tag = 3)]
     Probe,

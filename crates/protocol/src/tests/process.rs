@@ -120,7 +120,8 @@ impl Process {
             },
             Now { time: Time(0), wall_ms: 0 },
         );
-        let server = Server::new(config, me.boot_id, store, recovered, now).expect("the state decodes");
+        let mut server = Server::new(config, me.boot_id, store, recovered, now).expect("the state decodes");
+        server.waive_lease();
         let mut process = Self { server, disk, now, jobs: Vec::new(), tips: vec![0; cluster.lanes.into()] };
         let effects = process.step(Event::Sync);
         (process, effects)
