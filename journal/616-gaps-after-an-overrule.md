@@ -24,6 +24,8 @@ The gap is the one that an accepted loss uses, so readers, groups, shipping and 
 The lane cannot stamp the gap in an epoch that it has yet to enter, and a reader that starts at the lost entry's stamp would miss a lower one. So it writes one at once, and another in the record that enters that epoch.
 Holding the lane shut until then would save the second, but would add a wait on other lanes.
 
+A participant learns of a lost decision by `AbortInDoubt`. That was first a field of `Abort`, marked as new in format 8. Steps of agreement are encoded with no version, so the field was dropped on the way, and the script for it failed.
+
 ## The cost
 
 A record of atomic entries grows by a few bytes for each distinct shard of another lane, and each replica updates a map for each. That has not been timed.

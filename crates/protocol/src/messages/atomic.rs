@@ -21,7 +21,9 @@ pub enum AtomicMessage {
 impl AtomicMessage {
     pub fn aborted_generation(&self) -> Option<Generation> {
         match self {
-            Self::ToParticipant(ToParticipant::Abort { attempt, .. }) => Some(attempt.generation),
+            Self::ToParticipant(
+                ToParticipant::Abort { attempt, .. } | ToParticipant::AbortInDoubt { attempt, .. },
+            ) => Some(attempt.generation),
             _ => None,
         }
     }
@@ -42,17 +44,14 @@ pub enum ToParticipant {
     Propose(Proposal),
     #[wire(tag = 1)]
     Commit { attempt: Attempt, reservation: Stamp, entry: AtomicEntry },
-    /// `may_be_lost`: the coordinator does not know the attempt, and has lost decisions in an overrule.
     #[wire(tag = 2)]
-    Abort {
-        attempt: Attempt,
-        reservation: Stamp,
-        #[wire(since = 8)]
-        may_be_lost: bool,
-    },
+    Abort { attempt: Attempt, reservation: Stamp },
     /// Asks a lane that seemed to be down whether it can commit again.
     #[wire(tag = 3)]
     Probe,
+    /// As `Abort`, from a coordinator that does not know the attempt, and has lost decisions in an overrule.
+    #[wire(tag = 4)]
+    AbortInDoubt { attempt: Attempt, reservation: Stamp },
 }
 
 #[derive(Clone, Debug, Wire)]

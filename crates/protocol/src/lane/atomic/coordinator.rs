@@ -209,15 +209,11 @@ impl Coordinator {
                 // record is committed, and a later head would not let that record commit.
                 _ => {
                     reached!("a coordinator cancelled an unknown reservation");
-                    let may_be_lost = builder.state.lost_copies.is_some();
-                    builder.send_on_commit(
-                        from,
-                        &AtomicMessage::ToParticipant(ToParticipant::Abort {
-                            attempt,
-                            reservation,
-                            may_be_lost,
-                        }),
-                    );
+                    let abort = match builder.state.lost_copies {
+                        None => ToParticipant::Abort { attempt, reservation },
+                        Some(_) => ToParticipant::AbortInDoubt { attempt, reservation },
+                    };
+                    builder.send_on_commit(from, &AtomicMessage::ToParticipant(abort));
                 }
             },
             ToCoordinator::Finished { attempt } => self.handle_finished(ctx, builder, from, attempt),
@@ -557,8 +553,7 @@ impl Undecided {
     /// Needs no record: only this head could have decided the attempt, and now it never will.
     fn abort(&self, outbox: &mut Outbox, attempt: Attempt) {
         self.proposed().for_each(|(lane, reservation)| {
-            outbox
-                .send_to_participant(lane, ToParticipant::Abort { attempt, reservation, may_be_lost: false })
+            outbox.send_to_participant(lane, ToParticipant::Abort { attempt, reservation })
         });
     }
 }

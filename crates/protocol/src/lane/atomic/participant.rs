@@ -79,10 +79,12 @@ impl Participant {
                 }
                 ToCoordinator::Finished { attempt }
             }
-            ToParticipant::Abort { attempt, reservation, may_be_lost } => {
+            ToParticipant::Abort { attempt, reservation }
+            | ToParticipant::AbortInDoubt { attempt, reservation } => {
                 // A8: another participant may have had the decision before the coordinator lost it.
                 let overrule = builder.state.keys.overrules.get(&coordinator);
-                let is_in_doubt = may_be_lost && overrule.is_none_or(|it| reservation <= it.through);
+                let is_in_doubt = matches!(step, ToParticipant::AbortInDoubt { .. })
+                    && overrule.is_none_or(|it| reservation <= it.through);
                 let doubted = self.open.get(&(coordinator, attempt)).filter(|_| is_in_doubt);
                 let doubted = doubted.map(|open| open.reservation.shards.to_vec());
                 if self.close(builder, coordinator, attempt, reservation) {

@@ -340,7 +340,7 @@ impl Head {
                 outbox.add(from, &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }))
             }
             AtomicMessage::ToParticipant(step) => {
-                if matches!(step, ToParticipant::Abort { may_be_lost: true, .. }) {
+                if matches!(step, ToParticipant::AbortInDoubt { .. }) {
                     lost_keys::log_overrules(ctx, builder);
                 }
                 participant.handle(ctx, builder, tag_queue, from, step)
