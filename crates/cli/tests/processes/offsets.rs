@@ -289,7 +289,10 @@ async fn offsets_that_were_given_among_faults_are_the_places_in_the_last_replay(
             assert_eq!(offset, places[&stamp], "the offset of {stamp} in {region:?}");
         }
         for (stamp, end) in answers.ends {
-            assert!(places[&stamp] < end && end <= places.len() as u64, "the end after {stamp} was {end}");
+            assert!(
+                places[&stamp] < end && end <= base + places.len() as u64,
+                "the end after {stamp} was {end}"
+            );
         }
     }
 }
