@@ -20,6 +20,8 @@ def test():
     if not CONTROL:
         cluster.run("trim", "--topic", "orders", "--before", "bookmark", "--region", "far")
     got = far.work("billing", "orders", 5, seconds=5, auto_offset_reset="error")
+    # Otherwise the group would be refused in east, and nothing would be judged.
+    cluster.run("group", "repeats", "billing", "accept", "--kafka")
     cluster.run("group", "move", "billing", "--kafka", "--region", "east")
     print("its commit in far:", far.committed("billing"), "and in east:", east.committed("billing"))
     got += east.work("billing", "orders", 200, seconds=5, auto_offset_reset="error")
