@@ -31,3 +31,12 @@ Three tests in `stale_nodes.rs` expected a read once a second member of three ha
 ## The cost
 
 After a power cut, a lane that lacks a member waits for reads as it does for appends. A lone survivor serves after `admin exclude`.
+
+On starved cores no read stalled. Five nodes ran at nice 15 on one core beside three busy loops, and a client read 20 old entries again and again for 30 s, in one run each:
+
+| Program | Reads | Errors | Slowest |
+|---|--:|--:|--:|
+| 0.6.0 | 437 | 0 | 0.11 s |
+| With the lease, in the test profile | 284 | 0 | 0.23 s |
+
+The two were not known to be built alike, so the difference is no measure of the lease.
