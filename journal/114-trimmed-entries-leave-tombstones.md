@@ -1,7 +1,7 @@
 # A shard is trimmed by a cutoff, and its entries leave tombstones
 
 2027-01-01. Status: adopted. Code: `crates/wire/src/cutoff.rs`, `crates/protocol/src/keep/retention/cutoffs.rs`,
-`crates/protocol/src/ship/tombstones.rs`, `crates/storage/src/store/cutoffs.rs`, `crates/client/src/machine/trim.rs`.
+`crates/protocol/src/repair/tombstones.rs`, `crates/storage/src/store/cutoffs.rs`, `crates/client/src/machine/trim.rs`.
 To repeat: `cargo test -p sennit-sim --test trims`, and `cargo run --release -p sennit-sim -- --from 4 --step 13 --seeds 2000`.
 
 ## The problem

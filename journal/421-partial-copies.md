@@ -1,6 +1,6 @@
 # Another region's trimmed copy is kept beside a loss
 
-2027-01-08. Status: adopted. Code: `crates/storage/src/archive/partial.rs`, `crates/protocol/src/ship/partial.rs`. The bug is [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md).
+2027-01-08. Status: adopted. Code: `crates/storage/src/archive/partial.rs`, `crates/protocol/src/repair/partial.rs`. The bug is [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md).
 
 A bucket loses records, and the other regions have trimmed one of their shards. The lane's other shards should not wait for an operator.
 

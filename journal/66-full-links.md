@@ -1,6 +1,6 @@
 # Retransmissions filled a slow link during a catch-up
 
-2027-01-01. Status: its credit and loss detection are in use, and [88](88-one-scheduler.md) succeeds its throttle. Code: `crates/protocol/src/ship/receiver.rs`.
+2027-01-01. Status: its credit and loss detection are in use, and [88](88-one-scheduler.md) succeeds its throttle. Code: `crates/protocol/src/pull/receiver.rs`.
 Repeat with `sennit bench testing/workloads/split.toml`.
 
 **The problem.** On separate machines, flow resumed after 1.4 to 3.2 s and a backlog drained at 16 to 30% of the spare

@@ -1,6 +1,6 @@
 # A record is lost only when every possible holder says that it lacks it
 
-2027-01-01. Status: in force. Code: `crates/protocol/src/ship/backfill.rs`, and `plan_salvage` in
+2027-01-01. Status: in force. Code: `crates/protocol/src/repair/backfill.rs`, and `plan_salvage` in
 `crates/storage/src/store/find.rs`. Repeat with `cargo test -p sennit-cli --test processes damage::`.
 
 ## The problem

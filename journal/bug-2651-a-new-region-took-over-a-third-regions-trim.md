@@ -9,7 +9,7 @@ We inferred this from the code, since the test's logs do not show every change o
 
 Trims of single shards were taken over in the same way, from the tombstones in a third region's records.
 
-**Fix.** Only the origin's word counts (`ship/missed_trims.rs`), unless the trim drops no entry. A third region that has trimmed the next record is passed over for 10 s, so that the origin or its former members are asked.
+**Fix.** Only the origin's word counts (`repair/missed_trims.rs`), unless the trim drops no entry. A third region that has trimmed the next record is passed over for 10 s, so that the origin or its former members are asked.
 Once the origin is retired, every survivor is asked, and the one that has trimmed least counts. Single shards are now put together from every region's copy (BUG-3620).
 
 A region that joins while cut off from an origin now waits for it, and so do the entries that follow the origin's. That is an ordinary split, which `status` shows and a heal or a retirement ends. Nothing would end the loss.

@@ -6,7 +6,7 @@
 
 **The cause.** A new region copied each stream from one source, and took over the tombstones in it if that was the origin. Another region might still have those entries.
 
-**The fix.** On meeting such a tombstone, a gateway pulls the stream from every living region, and mends each record with the others (`ship/patchwork.rs`). It takes over only a trim of entries that none has.
+**The fix.** On meeting such a tombstone, a gateway pulls the stream from every living region, and mends each record with the others (`repair/patchwork.rs`). It takes over only a trim of entries that none has.
 That replaces the comparison of survivors' cutoffs, and so ends what was left of BUG-2651.
 
 **The cost.** History with tombstones crosses once from each region. A new region waits for an older one that is out of reach before it gives up an entry, even if the origin answers.

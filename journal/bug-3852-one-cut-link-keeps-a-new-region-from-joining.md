@@ -11,7 +11,7 @@ Since BUG-3701's fix, joining waits for that copy.
 
 | Not chosen | Why |
 |---|---|
-| A relay for `ship/patchwork.rs` alone | Retention's trims need one too, as does the comparison of histories if the link was never up. |
+| A relay for `repair/patchwork.rs` alone | Retention's trims need one too, as does the comparison of histories if the link was never up. |
 | Let a third region relay for every region | It would change every partial split, and only a region that was added needs it here. |
 
 **Cost.** Pings and their answers each gain a list, which is empty unless an added region is cut from an older one. The relay must be in direct reach of both, so a new region still waits for one that only a chain of two other regions reaches.

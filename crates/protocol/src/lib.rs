@@ -31,7 +31,9 @@
 //! | `keep::history` | Which nodes hold a lane's old records, and are there enough copies? |
 //! | `keep::archive` | What goes to the bucket, and how is a cluster restored from it? |
 //! | `control` | Which processes hold which lane? |
-//! | `ship` | How do committed records reach those who lack them? |
+//! | `pull` | How does a node ask another for a stream's records, and take them in order? |
+//! | `repair` | What is done about records that are missing, damaged or trimmed elsewhere? |
+//! | `ship` | How do committed records reach the other regions? |
 //! | `serve::allowance` | How much of the thread may one token's readers take? |
 //! | `serve::reads` | When is a reader answered? |
 //! | `serve::subscriptions` | What is new for each client whose readers have caught up? |
@@ -55,7 +57,9 @@ mod diagnostics;
 mod flow;
 mod keep;
 mod lane;
+mod pull;
 mod region;
+mod repair;
 mod serve;
 mod ship;
 // Public so that the simulator's scripts can select messages by type.

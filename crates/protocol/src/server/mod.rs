@@ -33,10 +33,11 @@ use crate::lane::replica::Replica;
 use crate::messages::{ConnectionId, Now};
 use crate::region::head::Region;
 use crate::region::settings::SettingsLearner;
+use crate::repair::AcceptedDamage;
 use crate::serve::reads::ReadService;
 use crate::serve::subscriptions::Subscriptions;
 use crate::serve::totals::Counter;
-use crate::ship::{AcceptedDamage, Handovers, MirrorSenders, Mirrors};
+use crate::ship::{Handovers, MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;
 

@@ -3,23 +3,17 @@
 //! See journal/51.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Generation, Index, NodeId, Position, Record, Stamp, Stream, Time};
 
-use super::patchwork::Patchwork;
-use super::receiver::{MirrorReceiver, Source, SourceFault};
-use super::source_log::SourceLog;
 use super::sources::{Sources, is_old, lacks_admitted};
-use super::tombstones::{MissedCutoffs, missed_tombstones};
-use crate::context::{NodeContext, RemoteRegions, Stock, damage_at};
+use crate::context::{NodeContext, Stock};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
+use crate::pull::{MirrorReceiver, Source, SourceFault, SourceLog};
+use crate::repair::{MissedCutoffs, Patchwork, end_of_hole, missed_tombstones};
 use crate::state::Placement;
 use crate::timeouts::{DIVERGED_SOURCE_DELAY, FEED_OVERLAP, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK};
-
-/// How many records of a hole are asked for at a time.
-const HOLE_STEP: Index = 1024;
 
 #[derive(Default)]
 pub(super) struct Mirror {
@@ -359,21 +353,6 @@ fn compare(ctx: &mut NodeContext, stream: Stream, in_use: Option<Source>) {
     for node in replicas.into_iter().filter(|node| in_use != Some((stream.origin, *node))) {
         new_receiver(ctx, stream, (stream.origin, node)).pull_nothing(ctx);
     }
-}
-
-/// H3: the last records of a *hole*, which is a gap that may reach beyond what the region has admitted.
-///
-/// A power cut can keep the end of a write and lose its middle. That looks like a leap over admitted records,
-/// and only the gap's own last record can tell them apart.
-fn end_of_hole(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
-    let (first, last) = ctx.store.gaps(stream).last()?.into_inner();
-    // What is in the bucket was admitted, and may be on no disk that could supply it.
-    let first = Some(first.max(ctx.store.archived(stream) + 1)).filter(|first| *first <= last)?;
-    let next = ctx.store.pieces(stream, last + 1..=last + 1).next();
-    let bound = next.map_or(ctx.store.tip(stream).clock, |piece| piece.end.clock);
-    let is_admitted = bound <= Stamp::end_of(RemoteRegions::admitted_here(ctx)[stream.origin]);
-    let is_lost = || damage_at(ctx, stream, last).is_some();
-    (!is_admitted && !is_lost()).then(|| first.max(last.saturating_sub(HOLE_STEP))..=last)
 }
 
 /// Whether the record is from a log that has some other record in the place of `tip`.

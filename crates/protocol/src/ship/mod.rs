@@ -1,8 +1,7 @@
-//! Getting committed records to a replica that lacks them.
+//! The data path between regions: each replica copies the other regions' streams of its lane, from their origin or round a cut.
 //!
-//! Committed records never change, so copying them needs no agreement, and one mechanism serves
-//! every purpose: shipping between regions, relaying round a cut, filling in a learner's history
-//! and replacing what a disk damaged.
+//! A [pull](crate::pull) asks for records, and this module chooses its source, gives it credit, answers it, and decides
+//! what is stored next. What to do when records are missing is for [`crate::repair`], whose pulls use the same sessions.
 //!
 //! ```text
 //! receiver ── Pull(this stream, from here) ──▶ source      one for each feed, repeated as a keep-alive
@@ -12,32 +11,21 @@
 //!          ◀─ Sent, behind the Records ───────             one too, if any have yet to arrive
 //! ```
 
-mod accepted_damage;
-mod backfill;
 mod bundler;
-mod gap;
 mod handover;
 mod headroom;
 mod inflow;
 mod inputs;
 mod mirror;
 mod mirrors;
-mod missed_trims;
 mod outflow;
-mod partial;
-mod patchwork;
-mod receiver;
-mod refill;
 mod sender;
 mod senders;
 mod sessions;
 mod shared_credit;
 mod slow_paths;
-mod source_log;
 mod sources;
-mod tombstones;
 
-pub(crate) use self::accepted_damage::AcceptedDamage;
 pub(crate) use self::handover::Handovers;
 pub(crate) use self::inputs::ShippingInputs;
 pub(crate) use self::mirrors::Mirrors;

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit_wire::NodeId;
 
 use super::inflow::{Demand, Inflow};
-use super::receiver::MirrorReceiver;
 use super::shared_credit::max_windows;
 use super::slow_paths::SlowPaths;
 use super::sources::is_old;
@@ -13,6 +12,7 @@ use crate::context::{NodeContext, Stock};
 use crate::diagnostics::DIAGNOSTICS;
 use crate::flow::THIN_BYTES_PER_S;
 use crate::messages::SessionKey;
+use crate::pull::MirrorReceiver;
 use crate::timeouts::PULL_INTERVAL;
 
 #[derive(Default)]

@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Damage, Index, Lane, NodeId, Record, Stamp, Stream, StreamState, Time};
 
 use super::partial::PartialCopy;
-use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::refill::Refill;
-use super::source_log::SourceLog;
 use super::tombstones::foreign_tombstones;
 use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
 use crate::keep::history::Repair;
 use crate::lane::log::Log;
 use crate::lane::replica::Replica;
 use crate::messages::FeedKey;
+use crate::pull::{MirrorReceiver, Source, SourceFault, SourceLog};
 use crate::timeouts::{BACKFILL_RETRY_DELAY, PARTIAL_COPY_RETRY_DELAY, STATE_REQUEST_INTERVAL};
 
 /// A node whose lanes send this much takes the other nodes to be busy too.
@@ -21,7 +21,7 @@ const BUSY_BYTES_PER_S: u64 = 1 << 20;
 
 /// Works on one gap at a time.
 #[derive(Default)]
-pub(super) struct Backfill {
+pub(crate) struct Backfill {
     pub receiver: Option<MirrorReceiver>,
     /// Chooses the gap and the source. It rises with each failure.
     turn: usize,
@@ -41,7 +41,7 @@ pub(super) struct Backfill {
     /// H3: a record that must be copied before a range can be, because the range's first ends beyond what is admitted.
     lead_in: Option<(Stream, Index)>,
     damage: DamageDetector,
-    pub refill: Refill,
+    refill: Refill,
     source_log: SourceLog,
 }
 
@@ -82,6 +82,11 @@ impl Backfill {
             self.begin(ctx, replica.log(), repairs);
         }
         self.receiver.iter().for_each(|receiver| self.source_log.log_if_due(ctx, receiver));
+    }
+
+    /// Takes the answer to a read that [`Refill`] began.
+    pub fn handle_refill_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
+        self.refill.handle_answer(ctx, ticket, answer);
     }
 
     fn fail(&mut self, now: Time, receiver: &MirrorReceiver) {

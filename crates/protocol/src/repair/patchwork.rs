@@ -16,10 +16,10 @@ use std::collections::{BTreeMap, VecDeque};
 use sennit_wire::{Generation, Index, NodeId, Origin, Record, Stamp, Stream, Time};
 
 use super::missed_trims::ends_before;
-use super::receiver::{MirrorReceiver, SourceFault};
 use super::tombstones::missed_tombstones;
 use crate::context::NodeContext;
 use crate::messages::FeedKey;
+use crate::pull::{MirrorReceiver, SourceFault};
 use crate::timeouts::{SOURCE_BEHIND_DELAY, SOURCE_STALE_TIMEOUT};
 
 /// A feed is ended once this much of it waits. Holding it back would take its session's credit from other streams,
@@ -29,7 +29,7 @@ const MAX_WAITING_BYTES: usize = 2 << 20;
 /// Bounds the time that one step takes from the protocol's thread.
 const STEP_BYTES: usize = 256 << 10;
 
-pub(super) struct Patchwork {
+pub(crate) struct Patchwork {
     stream: Stream,
     /// Its lane's, when it began.
     pub generation: Generation,

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use sennit_wire::{Index, NodeId, Origin, Record, Stamp, StreamState, Time};
 
-use super::sender::weight;
 use crate::context::NodeContext;
 use crate::messages::{FeedKey, FeedStatus, Pull, SessionKey, ShippingMessage};
 use crate::state::{GenerationHistory, TrimPoint};
 use crate::timeouts::{LOSS_TIMEOUT, PULL_INTERVAL, SOURCE_SILENCE_TIMEOUT, TICK};
 
+pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 256;
+
 /// A node to pull from, and its region.
-pub(super) type Source = (Origin, NodeId);
+pub(crate) type Source = (Origin, NodeId);
 
 /// Why a source is of no further use.
-pub(super) enum SourceFault {
+pub(crate) enum SourceFault {
     Silent,
     Missing,
     HeldBy(Vec<NodeId>),
@@ -34,7 +35,7 @@ impl SourceFault {
     }
 }
 
-pub(super) struct MirrorReceiver {
+pub(crate) struct MirrorReceiver {
     pub feed: FeedKey,
     pub source: Source,
     /// Whether it may be given records from another region, by its source or by one that it succeeded.
@@ -308,4 +309,13 @@ impl MirrorReceiver {
             self.pull(ctx);
         }
     }
+}
+
+pub(crate) fn size(records: &[Record]) -> u64 {
+    records.iter().map(|record| record.bytes().len() as u64).sum()
+}
+
+/// What records cost in credit. Tiny ones are charged for their keep in memory.
+pub(crate) fn weight(records: &[Record]) -> u64 {
+    size(records) + RECORD_OVERHEAD_BYTES * records.len() as u64
 }

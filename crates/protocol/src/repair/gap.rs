@@ -21,7 +21,7 @@ use crate::state::LaneState;
 const MAX_GAP_RECORDS: usize = 16;
 
 /// Reads the records on either side of a loss.
-pub(super) struct GapFiller {
+pub(crate) struct GapFiller {
     pub loss: Damage,
     /// The stream as of the record before, and its watermark then.
     before: Option<(StreamState, Stamp)>,

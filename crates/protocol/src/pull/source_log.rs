@@ -11,7 +11,7 @@ use crate::diagnostics::DIAGNOSTICS;
 use crate::timeouts::SOURCE_LOG_INTERVAL;
 
 #[derive(Default)]
-pub(super) struct SourceLog {
+pub(crate) struct SourceLog {
     source: Option<Source>,
     /// How many changes have yet to be logged, and why the last was made.
     changes: u32,

@@ -15,7 +15,7 @@ use crate::timeouts::TRIMMED_SOURCE_DELAY;
 
 /// The last trim that each region told a copy of.
 #[derive(Default)]
-pub(super) struct MissedTrims(BTreeMap<Origin, Told>);
+pub(crate) struct MissedTrims(BTreeMap<Origin, Told>);
 
 struct Told {
     /// It lacks all entries through this stamp.

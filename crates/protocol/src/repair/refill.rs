@@ -11,9 +11,9 @@ use sennit_storage::{Answer, Query, RangeSet, Ticket, Want};
 use sennit_wire::{Index, Lane, Origin, Record, Seek, ShardStamps, Stamp, Stream, Time, Tombstone};
 
 use super::backfill::Gap;
-use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::tombstones::foreign_tombstones;
 use crate::context::{NodeContext, RangeMap, ReadWaiter};
+use crate::pull::{MirrorReceiver, Source, SourceFault};
 use crate::timeouts::{ACCEPTED_SEEK_TIME, FOREIGN_TOMBSTONES_DELAY, TOMBSTONE_LEAP_INTERVAL};
 
 #[derive(Default)]

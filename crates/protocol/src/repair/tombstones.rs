@@ -23,14 +23,14 @@ fn was_here(ctx: &NodeContext, tombstone: &Tombstone) -> bool {
 }
 
 /// The tombstones of another region's record that would become trims of this one.
-pub(super) fn missed_tombstones(ctx: &NodeContext, record: &Record) -> impl Iterator<Item = Tombstone> {
+pub(crate) fn missed_tombstones(ctx: &NodeContext, record: &Record) -> impl Iterator<Item = Tombstone> {
     foreign_tombstones(&ctx.store, record).map(|(_, it)| it).filter(|it| !was_here(ctx, it))
 }
 
 /// What was trimmed before this region joined the cluster. The lane commits that as a trim of its own, so
 /// that a reader of what is left can begin after it.
 #[derive(Default)]
-pub(super) struct MissedCutoffs(Cutoffs);
+pub(crate) struct MissedCutoffs(Cutoffs);
 
 impl MissedCutoffs {
     /// The part of another region's record that a copy may store. What it leaves out has been admitted here, so
