@@ -33,6 +33,8 @@ A group whose records were all lost cannot be told from a new one. So the doubt 
 | Doubt every shard of the damaged lane | A loss of any other topic's entry would stop new groups. BUG-3785's script demands that it does not. |
 | **Doubt a shard unless its counts show that it lost no entry** | Chosen. If the counts are lost too, it is doubted. |
 
+The first version counted at the reader's bookmark. A count reads on to the shard's next entry, so it met the loss, and BUG-3785's script had a new group refused for a loss of another topic. It now counts just before the last intact entry.
+
 The coordinator writes a snapshot at once, which carries the doubt and trims the lost records. Otherwise each successor would find the loss again, after an operator had forgotten it.
 The doubt has no time limit, and its error names the command that ends it. It is counted for each region, so that forgetting one loss in a split cannot cover another.
 

@@ -15,6 +15,8 @@ from wire import Connection, batch
 LOST = b"the batch that is damaged"
 # All but the last of these groups are on that shard of `_kafka.groups`.
 SHARD, NAMES = 7, ["g9", "g32", "g62", "g89", "g0"]
+# Each of these is on another shard.
+ELSEWHERE = ["g16", "g14", "g15"]
 
 
 def damage(cluster):
@@ -59,11 +61,15 @@ def test_a_group_whose_commits_are_lost_does_not_follow_its_reset_policy(own_clu
     lost, deleted, _new, intact, _elsewhere = NAMES
     send(east, topic, range(10))
     commit(east, intact, topic, {0: 3})
+    for group in ELSEWHERE[:2]:
+        commit(east, group, topic, {0: 1})
     for group in lost, deleted:
         consumer = Consumer({"bootstrap.servers": east, "group.id": group})
         consumer.commit(offsets=[TopicPartition(topic, 0, 5, metadata=LOST.decode())], asynchronous=False)
         consumer.close()
     commit(east, intact, topic, {0: 4})
+    for group in ELSEWHERE[1:]:
+        commit(east, group, topic, {0: 2})
     damage(cluster)
 
     def is_accepted():
@@ -77,6 +83,8 @@ def test_a_group_whose_commits_are_lost_does_not_follow_its_reset_policy(own_clu
     poll_until(is_accepted)
     refused, none = (KafkaError.POLICY_VIOLATION, -1), (0, -1)
     assert answers() == [refused, refused, refused, (0, 4), none]
+    # Shards that have records only before the loss, on both sides of it, or only after it, have lost nothing.
+    assert [Connection(east).committed(group, "another") for group in ELSEWHERE] == 3 * [none]
     # The doubt outlasts the snapshot that trims the lost records.
     poll_until(lambda: cluster.groups_offsets()[SHARD].start > 0)
     cluster.run("fault", "restart", "east-1")

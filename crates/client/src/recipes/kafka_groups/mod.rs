@@ -8,7 +8,9 @@ pub mod stored;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use sennit_wire::{BookmarkPart, KAFKA_GROUPS_TOPIC, MERGED_PREFIX, Wire, difference, union};
+use sennit_wire::{
+    BookmarkPart, KAFKA_GROUPS_TOPIC, MERGED_PREFIX, PerOrigin, Stamp, Wire, difference, union,
+};
 
 use self::losses::Losses;
 use self::stored::{Record, SUBSCRIBED, Stored};
@@ -28,13 +30,21 @@ pub struct ShardReader {
     shard: Shard,
     reader: Reader,
     has_begun: bool,
+    last_given: PerOrigin<Stamp>,
     losses_passed: u32,
 }
 
 impl ShardReader {
     pub async fn open(session: &Session, shard: Shard) -> Result<Self, ReadError> {
         let reader = session.read([shard], Start::Remains, Until::End).await?;
-        Ok(Self { session: session.clone(), shard, reader, has_begun: false, losses_passed: 0 })
+        Ok(Self {
+            session: session.clone(),
+            shard,
+            reader,
+            has_begun: false,
+            last_given: PerOrigin::default(),
+            losses_passed: 0,
+        })
     }
 
     /// Gives all that was acknowledged before the call and is not lost, or what has replaced it.
@@ -49,14 +59,14 @@ impl ShardReader {
                     let after = self.bookmark();
                     let (entries, reader) =
                         self.session.salvage(self.shard, Some(&after), Passing::FinalLosses).await?;
-                    if !self.is_all_between(&after, &reader.bookmark(), &entries).await? {
+                    if !self.has_all_through(&reader.bookmark(), &entries).await? {
                         tracing::warn!(
                             shard = self.shard.number(),
                             "Kafka groups may have lost commits: {error}"
                         );
                         self.losses_passed += 1;
                     }
-                    entries.iter().for_each(&mut apply);
+                    self.give(&entries, &mut apply);
                     (self.reader, self.has_begun) = (reader, true);
                     // That passed over trims too.
                     self.reader.resume(Until::End);
@@ -74,33 +84,51 @@ impl ShardReader {
     async fn read_to_end(&mut self, apply: &mut impl FnMut(&Entry)) -> Result<(), ReadError> {
         while let Some(entries) = self.reader.next_batch().await.transpose()? {
             self.has_begun = true;
-            entries.iter().for_each(&mut *apply);
+            self.give(&entries, apply);
         }
         Ok(())
     }
 
     /// Whether counts show that the lost records, which may be of any of the lane's shards, had no entry of this one.
-    async fn is_all_between(
-        &self,
-        after: &Bookmark,
-        until: &Bookmark,
-        entries: &[Entry],
-    ) -> Result<bool, ReadError> {
-        let mut start = self.session.trimmed(until).await?.lowest_place();
-        start.merge(&after.lowest_place());
-        let count = async |place| {
-            let counted =
-                self.session.client().shared().run(CountEntries::new(vec![(self.shard, place)])).await;
-            match counted.as_deref() {
-                Ok([it]) if it.is_unknown == Default::default() => {
-                    Ok(Some(it.entries.iter().map(|(_, n)| n).sum::<u64>()))
-                }
-                Ok(_) | Err(ReadError::Damaged { .. }) => Ok(None),
-                Err(error) => Err(error.clone()),
+    /// `salvaged` are the intact entries up to `until` that it has yet to give.
+    ///
+    /// A count reads on to the shard's next entry, and fails if it meets a loss first. So this counts just before an intact one.
+    async fn has_all_through(&self, until: &Bookmark, salvaged: &[Entry]) -> Result<bool, ReadError> {
+        let (end, trimmed) = (until.lowest_place(), self.session.trimmed(until).await?.lowest_place());
+        let (mut start, mut had) = (end, salvaged.len() as u64);
+        let mut has_start = PerOrigin::<bool>::default();
+        for (origin, last) in self.last_given.iter() {
+            if last > trimmed[origin] {
+                (start[origin], has_start[origin]) = (last.just_before(), true);
+                had += 1;
+            } else if trimmed[origin] > Stamp::ZERO {
+                (start[origin], has_start[origin]) = (trimmed[origin], true);
             }
+        }
+        let Some((before, through)) = self.count_at(start).await?.zip(self.count_at(end).await?) else {
+            return Ok(false);
         };
-        let counts = count(start).await?.zip(count(until.lowest_place()).await?);
-        Ok(counts.is_some_and(|(before, through)| before + entries.len() as u64 == through))
+        let earlier: u64 =
+            before.iter().filter(|(origin, _)| has_start[*origin]).map(|(_, count)| count).sum();
+        Ok(earlier + had == through.iter().map(|(_, count)| count).sum::<u64>())
+    }
+
+    /// None if the count is lost or erased.
+    async fn count_at(&self, place: PerOrigin<Stamp>) -> Result<Option<PerOrigin<u64>>, ReadError> {
+        match self.session.client().shared().run(CountEntries::new(vec![(self.shard, place)])).await {
+            Ok(counted) => {
+                Ok(counted.first().filter(|it| it.is_unknown == PerOrigin::default()).map(|it| it.entries))
+            }
+            Err(ReadError::Damaged { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn give(&mut self, entries: &[Entry], apply: &mut impl FnMut(&Entry)) {
+        for entry in entries {
+            self.last_given[entry.origin()] = entry.stamp;
+            apply(entry);
+        }
     }
 
     /// How often it has gone past lost records that may have held commits.
