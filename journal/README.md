@@ -49,6 +49,7 @@ Older entries use earlier words:
 | 227 | [A writer's name has an owner, and its lanes list its gaps](227-a-writers-name-has-an-owner.md) | In use |
 | 236 | [A run is one of the client's own batches, and producers have a second table](236-runs-and-producers.md) | In use |
 | 237 | [A barrier gives causal order to clients that carry no context](237-barriers.md) | In use |
+| 616 | [Gaps after an overrule](616-gaps-after-an-overrule.md) | In use |
 
 ## Replication and failover
 
@@ -162,6 +163,7 @@ Older entries use earlier words:
 | 510 | [What a poll costs](510-what-a-poll-costs.md) | In use |
 | 511 | [Reads give way while cores are short](511-reads-give-way-while-cores-are-short.md) | Not kept |
 | 512 | [A sweep of readers' number, width and clients](512-a-sweep-of-readers.md) | A measurement |
+| 615 | [A lease on reads](615-a-lease-on-reads.md) | In use |
 
 ## Storage, history and repair
 
@@ -184,6 +186,8 @@ Older entries use earlier words:
 | 114 | [A shard is trimmed by a cutoff, and its entries leave tombstones](114-trimmed-entries-leave-tombstones.md) | In use |
 | 178 | [Retention and the bucket are committed in the region's log](178-settings-are-in-the-regions-log.md) | In use |
 | 115 | [A topic's retention moves cutoffs, and holds back whole records on every lane](115-a-topics-retention-moves-cutoffs.md) | In use |
+| 620 | [Retention takes only a prefix](620-retention-takes-only-a-prefix.md) | In use |
+| 621 | [`oldest` fails rather than leave a hole](621-oldest-fails-rather-than-leave-a-hole.md) | In use |
 
 ## Object storage
 
@@ -243,6 +247,10 @@ Older entries use earlier words:
 | 326 | [326: A name or key that is used again carries nothing over by mistake](326-what-a-name-or-key-carries-over.md) | In use |
 | 410 | [A raise is a fence at an epoch, which every record names](410-raising-a-count.md) | In use |
 | 411 | [HTTP, groups and updates, measured in release builds](411-the-speed-of-http-and-groups.md) | Measurements |
+| 600 | [Numberings of offsets](600-numberings-of-offsets.md) | In use |
+| 605 | [Refusing a Kafka group its place](605-refusing-a-kafka-group-its-place.md) | In use |
+| 610 | [One copy of an atomic entry is primary](610-one-copy-of-an-atomic-entry-is-primary.md) | In use |
+| 630 | [A state machine declares which regions make its updates](630-a-state-machine-declares-its-regions.md) | In use |
 
 ## Security
 
@@ -290,7 +298,7 @@ Older entries use earlier words:
 | 187 | [Three of the four old seeds failed because lanes moved](187-the-four-old-seeds.md) | Open |
 | 189 | [A client's reads share its link by fair queueing](189-a-clients-reads-share-its-link-fairly.md) | In use |
 | 188 | [Of ten changes to fault tests, four had made a test weaker](188-changed-fault-tests-reviewed.md) | A review |
-| 175 | [CI runs fixed seeds, in three stages](175-ci-runs-fixed-seeds-in-three-stages.md) | In use |
+| 175 | [CI runs fixed seeds, in three stages](175-ci-runs-fixed-seeds-in-three-stages.md) | Replaced by 635 |
 | 190 | [Of thirteen more changes to fault tests, three had made a test weaker](190-a-second-review-of-changed-fault-tests.md) | A review |
 | 140 | [The targets for history, measured: rebuilds and replays are still short](140-the-targets-for-history-measured.md) |
 | 30 | [Emulated links are TCP proxies](30-links-are-proxies.md) | In use |
@@ -312,6 +320,8 @@ Older entries use earlier words:
 | 541 | [What each Kafka client does with the codes of other requests than Produce](541-what-kafka-clients-do-with-other-codes.md) | A review |
 | 515 | [A review of the speed work, and of the fixes beside it](515-a-review-of-the-speed-work.md) | A review |
 | 520 | [The last audit of 0.5.0](520-the-last-audit-of-0.5.0.md) | A review |
+| 635 | [CI runs its steps side by side](635-ci-runs-its-steps-side-by-side.md) | In use |
+| 640 | [Mending the benchmark](640-mending-the-benchmark.md) | In use |
 
 ## Baselines
 

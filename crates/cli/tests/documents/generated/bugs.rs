@@ -14,9 +14,17 @@ struct Bug {
     path: String,
     title: String,
     severity: String,
-    is_open: bool,
+    status: Status,
     /// Empty once it is fixed.
     issues: Vec<Issue>,
+}
+
+#[derive(PartialEq)]
+enum Status {
+    Open,
+    Fixed,
+    /// Left as it is, as a limit or as another program's fault.
+    Closed,
 }
 
 /// One row of a user's table.
@@ -41,9 +49,14 @@ impl Bug {
             None => panic!("{path} gives no {name}"),
         };
         let severity: String = field("Severity").chars().take_while(char::is_ascii_alphabetic).collect();
-        let is_open = OPEN_STATUSES.iter().any(|words| field("Status").starts_with(words));
+        let status = match field("Status") {
+            status if OPEN_STATUSES.iter().any(|words| status.starts_with(words)) => Status::Open,
+            status if status.starts_with("closed") => Status::Closed,
+            _ => Status::Fixed,
+        };
+        let is_open = status == Status::Open;
         let issues = if is_open && severity != "test" { parse_issues(&path, &text) } else { Vec::new() };
-        Some(Self { id, path, title, severity, is_open, issues })
+        Some(Self { id, path, title, severity, status, issues })
     }
 
     /// `journal` is the way to that folder from the page that has the link.
@@ -110,11 +123,6 @@ pub fn counts() -> String {
     table(["Kind", "Known issues"], KINDS.map(row))
 }
 
-/// For the README.
-pub fn losses() -> String {
-    issue_table(LOSSES, "journal/")
-}
-
 /// For `docs/KNOWN_ISSUES.md`.
 pub fn known_issues() -> String {
     KINDS.map(|kind| format!("## {kind}\n\n{}", issue_table(kind, "../journal/"))).concat()
@@ -123,14 +131,19 @@ pub fn known_issues() -> String {
 /// For `journal/bugs.md`.
 pub fn index() -> String {
     let row = |bug: Bug| {
-        [bug.link(""), bug.severity, if bug.is_open { "**open**" } else { "fixed" }.into(), bug.title]
+        let status = match bug.status {
+            Status::Open => "**open**",
+            Status::Fixed => "fixed",
+            Status::Closed => "closed",
+        };
+        [bug.link(""), bug.severity, status.into(), bug.title]
     };
     table(["Bug", "Severity", "Status", "What was wrong"], all().into_iter().map(row))
 }
 
 /// For `journal/open.md`.
 pub fn open() -> String {
-    let open = all().into_iter().filter(|bug| bug.is_open);
+    let open = all().into_iter().filter(|bug| bug.status == Status::Open);
     table(["Bug", "Severity", "Title"], open.map(|bug| [bug.link(""), bug.severity, bug.title]))
 }
 
@@ -139,7 +152,7 @@ fn each_expected_failure_names_an_open_bug_and_a_message() {
     let (bugs, mut faulty) = (all(), Vec::new());
     let names_an_open_bug = |line: &&str| {
         let id = number_after("#[ignore = \"open bug: BUG-", line);
-        bugs.iter().any(|bug| Some(bug.id) == id && bug.is_open)
+        bugs.iter().any(|bug| Some(bug.id) == id && bug.status == Status::Open)
     };
     let names_a_message = |line: &&str| line.starts_with("#[should_panic(expected = ");
     for path in ["crates", "testing"].into_iter().flat_map(|folder| files_under(folder, "rs")) {

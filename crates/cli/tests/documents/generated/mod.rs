@@ -76,7 +76,6 @@ fn regenerate(page: &str) -> String {
             "cluster settings" => settings::cluster(),
             "client settings" => settings::client(),
             "counts of known issues" => bugs::counts(),
-            "losses" => bugs::losses(),
             "known issues" => bugs::known_issues(),
             "index of bugs" => bugs::index(),
             "open bugs" => bugs::open(),
