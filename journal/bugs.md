@@ -327,7 +327,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3053](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) | critical | fixed | A woken broker carried out abandoned requests |
 | [3054](bug-3054-racing-configs-emptied-a-compacted-topic.md) | critical | fixed | Racing changes of configs emptied a compacted topic |
 | [3056](bug-3056-a-failover-lost-records-of-kafkajs.md) | high | fixed | A failover lost records of kafkajs's successful sends |
-| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | **open** | A batch that librdkafka had renumbered was stored twice |
+| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | fixed | A batch that librdkafka had renumbered was stored twice |
 | [3058](bug-3058-a-refused-batch-was-stored-in-part.md) | medium | fixed | A batch that was refused was stored in part |
 | [3059](bug-3059-a-lowered-limit-refused-stored-entries.md) | medium | fixed | After `max_entry_bytes` was lowered, the retry of a stored entry was refused |
 | [3060](bug-3060-rival-counts-refused-rightly-placed-keys.md) | medium | fixed | After regions gave a topic different counts, one refused rightly placed keys |
@@ -343,7 +343,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3077](bug-3077-the-migration-guide-skipped-records.md) | critical | fixed | The migration guide skipped the next records of an empty partition |
 | [3078](bug-3078-a-fetch-gave-a-high-watermark-of-minus-one.md) | critical | fixed | A fetch succeeded with a high watermark of -1 |
 | [3079](bug-3079-an-isolated-broker-starved-its-consumers.md) | high | fixed | An isolated broker starved its consumers |
-| [3080](bug-3080-a-moved-kafka-group-repeats-committed-records.md) | critical | **open** | A moved Kafka group repeats committed records |
+| [3080](bug-3080-a-moved-kafka-group-repeats-committed-records.md) | critical | fixed | A moved Kafka group repeats committed records |
 | [3081](bug-3081-commits-of-deleted-topics-filled-a-group.md) | high | fixed | The commits of deleted topics filled a Kafka group's limit |
 | [3082](bug-3082-the-offset-for-a-time-failed-while-records-expired.md) | medium | fixed | The offset for a time was out of range while records expired |
 | [3083](bug-3083-an-odd-timestamp-changed-its-neighbours.md) | critical | fixed | One odd timestamp changed those of other producers' records |
@@ -355,7 +355,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3095](bug-3095-a-restore-undid-trims-from-inside-its-point.md) | critical | fixed | A restore undid trims from inside its point |
 | [3096](bug-3096-a-restored-regions-topics-were-not-saved.md) | critical | fixed | The recipe for a restored region saved no topic's entries |
 | [3097](bug-3097-a-backup-lacked-a-retirement.md) | medium | fixed | `status` said that a bucket had everything while it lacked a retirement |
-| [3098](bug-3098-a-damaged-entry-condemned-its-whole-bundle.md) | critical | **open** | One damaged entry condemned its whole bundle |
+| [3098](bug-3098-a-damaged-entry-condemned-its-whole-bundle.md) | critical | fixed | One damaged entry condemned its whole bundle |
 | [3099](bug-3099-a-repeated-retention-lost-to-a-shorter-one.md) | critical | fixed | A retention that was chosen again lost to a shorter one |
 | [3100](bug-3100-age-was-counted-while-a-region-was-paused.md) | critical | fixed | Entries aged while their region was paused |
 | [3111](bug-3111-a-new-region-forgot-who-owned-a-name.md) | critical | fixed | A region that replaced another denied a writer's committed numbers |
@@ -380,7 +380,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3152](bug-3152-a-batch-and-an-append-can-share-a-key.md) | critical | fixed | A batch and a single append could share an idempotency key |
 | [3153](bug-3153-a-retry-was-stored-again-after-a-restore.md) | medium | fixed | After a restore, a Kafka producer's retry was stored again |
 | [3154](bug-3154-a-refusal-for-a-forged-guard-was-not-final.md) | low | fixed | A late copy could be appended after `UnknownContext` |
-| [3155](bug-3155-a-read-from-oldest-had-holes.md) | critical | **open** | A read from `oldest` had holes after its first entry |
+| [3155](bug-3155-a-read-from-oldest-had-holes.md) | critical | fixed | A read from `oldest` had holes after its first entry |
 | [3158](bug-3158-a-lane-waits-for-a-record-that-every-replica-has-damaged.md) | low | **open** | A lane waits for a record that every replica has damaged |
 | [3159](bug-3159-the-offset-for-a-time-passes-records-dated-ahead.md) | critical | fixed | The offset for a time passed a record that its producer dated ahead |
 | [3200](bug-3200-a-deleted-topic-refused-its-neighbours.md) | medium | fixed | Entries that shared a batch with a deleted topic's were refused, and later ones passed them |
@@ -390,7 +390,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3301](bug-3301-a-woken-node-appended-for-dead-http-callers.md) | critical | fixed | A woken node appended for HTTP callers that had gone |
 | [3302](bug-3302-wrong-answers-to-retries-after-an-overrule.md) | critical | fixed | After an overrule, a retry got a stamp for a lost entry, or was appended twice |
 | [3303](bug-3303-a-reused-key-was-acknowledged-after-a-raise.md) | medium | fixed | In a raised topic, another entry under a used idempotency key was acknowledged |
-| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | **open** | An old disk served trimmed entries and a deleted topic |
+| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | fixed | An old disk served trimmed entries and a deleted topic |
 | [3305](bug-3305-a-dead-clients-append-landed-at-a-heal.md) | critical | fixed | A dead client's append landed whenever its link healed |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | **open** | A stopped lane blocks other lanes' readers |
 | [3307](bug-3307-a-stopped-lane-stalled-a-clients-other-appends.md) | medium | fixed | One append to a stopped lane stalled its client's appends to other lanes |
@@ -456,7 +456,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3619](bug-3619-a-large-group-takes-over-late.md) | low | fixed | A large group took over late if its leader died too |
 | [3620](bug-3620-a-new-region-took-the-union-of-all-trims.md) | critical | fixed | A new region took the union of all regions' trims |
 | [3621](bug-3621-an-upgrade-stopped-a-writers-restart-loop.md) | medium | fixed | After the upgrade, a named writer's restart loop stopped for good on a raised topic |
-| [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | **open** | The upgrade from 0.5.0 forgot Kafka groups' members |
+| [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | fixed | The upgrade from 0.5.0 forgot Kafka groups' members |
 | [3630](bug-3630-a-relay-between-regions-took-no-detour.md) | medium | fixed | A relay between regions took no detour |
 | [3631](bug-3631-a-gateway-stayed-with-a-region-that-had-nothing.md) | medium | fixed | A gateway stayed with a region that had nothing new |
 | [3632](bug-3632-a-fast-clock-took-a-producer-through-a-restore.md) | medium | fixed | A producer whose broker's clock was fast outlived a restore, and its retry was stored again |
@@ -485,7 +485,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3762](bug-3762-the-checker-blamed-a-split-for-an-idle-reader.md) | low | fixed | The checker blamed a split for a reader that was not being asked |
 | [3780](bug-3780-was-committed-affirmed-lost-numbers.md) | critical | fixed | After an overrule, `was_committed` said yes of lost numbers |
 | [3781](bug-3781-clients-were-not-told-of-an-overrule.md) | critical | fixed | Clients that had seen an overruled lane's lost entries were not told |
-| [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | **open** | Kafka consumers skip new records after an overrule |
+| [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | fixed | Kafka consumers skip new records after an overrule |
 | [3783](bug-3783-an-overrule-undid-a-raise.md) | critical | fixed | An overrule of the epoch lane undid a raise |
 | [3784](bug-3784-a-fenced-writer-appended-after-an-overrule.md) | critical | fixed | A fenced writer appended again after an overrule |
 | [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | fixed | An accepted loss ended unrelated Kafka groups and state machines |
@@ -512,8 +512,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | fixed | A join succeeded though its start was then dropped |
 | [3900](bug-3900-javas-old-batch-was-stored-twice.md) | high | fixed | A batch that Java retried behind five newer ones was stored twice |
 | [3901](bug-3901-an-abandoned-commit-landed-last.md) | medium | fixed | A Kafka commit that its client had given up replaced later ones |
-| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | **open** | A change of leader reorders the records of a producer without idempotence |
-| [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | **open** | A broker cannot always tell where an overrule's hole begins |
+| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | closed | A change of leader reorders the records of a producer without idempotence |
+| [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | fixed | A broker cannot always tell where an overrule's hole begins |
 | [3920](bug-3920-a-script-forbade-a-repeat-at-a-heal.md) | low | fixed | A script forbade a repeat that a heal allows |
 | [3922](bug-3922-short-lived-standbys-kept-no-places.md) | medium | fixed | Standbys that each lived for under 7 s kept no places |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | **open** | A join just after a long split is told that a live group has expired |
@@ -532,6 +532,26 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | **open** | A leap of a node's clock passes for a queue |
 | [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | **open** | Remote entries wait for a bucket that is down |
 | [3980](bug-3980-the-pacer-stayed-at-its-least-rate.md) | medium | fixed | The pacer stayed at its least rate |
+| [4000](bug-4000-a-stored-offset-named-another-record.md) | critical | fixed | A stored offset named another record after a restore, or in another region |
+| [4020](bug-4020-a-kafka-group-took-lost-commits-for-none.md) | critical | fixed | A Kafka group took lost commits for none |
+| [4021](bug-4021-without-tokens-a-client-trimmed-kafkas-groups.md) | critical | fixed | Without tokens, a client could trim Kafka's groups |
+| [4022](bug-4022-the-old-home-took-a-moved-group-back.md) | high | fixed | `group move` succeeded, and the old home took the group back |
+| [4040](bug-4040-kafkas-consumers-got-an-atomic-entry-once-for-each-partition.md) | critical | fixed | Kafka's consumers got an atomic entry once for each partition, unmarked |
+| [4041](bug-4041-delete-records-erased-a-compacted-topics-live-keys.md) | critical | fixed | DeleteRecords erased a compacted topic's live keys |
+| [4042](bug-4042-a-search-by-time-gave-the-start-of-copied-history.md) | critical | fixed | A search by time gave the start of copied history |
+| [4060](bug-4060-an-overrule-left-half-an-atomic-entry.md) | critical | fixed | An overrule left half of an atomic entry, and told nobody |
+| [4080](bug-4080-throttling-was-called-a-loss.md) | critical | fixed | The throttling of one prefix was reported as lost data |
+| [4100](bug-4100-a-users-header-was-taken-for-the-sdks.md) | critical | fixed | A user's header was acknowledged, and then missing from reads |
+| [4101](bug-4101-a-guard-outside-the-bookmark-was-dropped.md) | critical | fixed | A guard on a shard outside the bookmark was dropped |
+| [4102](bug-4102-an-entry-could-carry-another-shards-key.md) | critical | fixed | A read by key lacked an entry with that key |
+| [4103](bug-4103-the-last-entry-of-a-key-was-another-keys.md) | critical | fixed | The last entry of a key was another key's |
+| [4104](bug-4104-an-http-append-could-precede-what-its-caller-had-read.md) | critical | fixed | An HTTP append could precede what its caller had read |
+| [4105](bug-4105-a-client-with-no-region-wrote-to-the-first.md) | high | fixed | A client that named no region wrote to the first |
+| [4120](bug-4120-a-region-of-one-node-acknowledged-one-copy.md) | high | fixed | A region of one node acknowledged one copy, with `min_replicas` at 2 |
+| [4121](bug-4121-two-regions-sold-one-seat.md) | high | fixed | A state machine in two regions sold one seat twice |
+| [4122](bug-4122-a-commit-covered-an-entry-whose-handler-had-failed.md) | medium | fixed | A commit covered an entry on which the application had failed |
+| [4123](bug-4123-the-sample-ledger-trimmed-its-history.md) | medium | fixed | The sample ledger trimmed its own history |
+| [4140](bug-4140-a-survey-refused-a-retention-that-came-ahead.md) | test | fixed | A lifetime's survey refused a retention that came ahead of the log |
 
 <!-- end -->
 

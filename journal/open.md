@@ -112,29 +112,20 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
 | [3006](bug-3006-a-raise-broke-appends-to-many-keys.md) | medium | A raise broke atomic appends to many keys |
-| [3057](bug-3057-a-renumbered-batch-was-stored-twice.md) | high | A batch that librdkafka had renumbered was stored twice |
-| [3080](bug-3080-a-moved-kafka-group-repeats-committed-records.md) | critical | A moved Kafka group repeats committed records |
-| [3098](bug-3098-a-damaged-entry-condemned-its-whole-bundle.md) | critical | One damaged entry condemned its whole bundle |
-| [3155](bug-3155-a-read-from-oldest-had-holes.md) | critical | A read from `oldest` had holes after its first entry |
 | [3158](bug-3158-a-lane-waits-for-a-record-that-every-replica-has-damaged.md) | low | A lane waits for a record that every replica has damaged |
 | [3201](bug-3201-a-resent-record-stopped-its-producer.md) | medium | A record that was sent again on purpose stopped its producer |
-| [3304](bug-3304-an-old-disk-served-trimmed-entries.md) | critical | An old disk served trimmed entries and a deleted topic |
 | [3306](bug-3306-a-stopped-lane-blocks-other-lanes-readers.md) | high | A stopped lane blocks other lanes' readers |
 | [3346](bug-3346-recent-entries-need-the-bucket.md) | medium | Some reads of recent entries need the bucket |
 | [3588](bug-3588-some-one-way-cuts-took-too-long.md) | medium | Some one-way cuts took too long to get round |
-| [3622](bug-3622-an-upgrade-forgot-kafkas-members.md) | critical | The upgrade from 0.5.0 forgot Kafka groups' members |
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
 | [3724](bug-3724-many-places-lock-regions-out-of-a-group.md) | low | With thousands of places, a group in every region admits only one |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
 | [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | A full region gives a Kafka group nothing |
 | [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | Questions between two regions' heads had no relay |
-| [3782](bug-3782-kafka-consumers-skipped-records-after-an-overrule.md) | critical | Kafka consumers skip new records after an overrule |
 | [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | Beside a retired region, an overruled lane never serves |
 | [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | One token's connections held a gateway's thread for seconds |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
-| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | A change of leader reorders the records of a producer without idempotence |
-| [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | A broker cannot always tell where an overrule's hole begins |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | A join just after a long split is told that a live group has expired |
 | [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | A join waits for another region's backlog |
 | [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
