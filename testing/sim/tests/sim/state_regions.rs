@@ -1,6 +1,8 @@
 //! State machines in several regions (promise 16, BUG-4121). Each test sells seats, and none may be sold twice.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -188,7 +190,10 @@ fn a_claim_that_follows_anothers_loses_though_its_client_had_not_read_that() {
     let [late, early] = [EAST, WEST].map(|region| world.new_process(region));
     let clients = [&late, &early].map(|it| Party::Client(it.id));
     let release = |world: &mut World, held: Vec<_>| held.into_iter().for_each(|it| world.deliver(it));
+    let freed = Rc::new(Cell::new(None));
+    let is_freed = freed.clone();
     world.filter(move |it| match it.request() {
+        _ if is_freed.get() == Some(it.from) => Fate::Deliver,
         Some(Request::Append(_)) if clients.contains(&it.from) => Fate::Hold,
         _ => Fate::Deliver,
     });
@@ -199,9 +204,9 @@ fn a_claim_that_follows_anothers_loses_though_its_client_had_not_read_that() {
     let (of_late, of_early) = world.take_held().into_iter().partition(|it| it.from == clients[0]);
     release(&mut world, of_early);
     world.run_until("west to be about to log that it has won", |world| is_held(world, clients[1]));
+    freed.set(Some(clients[0]));
     release(&mut world, of_late);
-    world
-        .run_until("east to yield, or to win too", |world| sales[0].is_ready() || is_held(world, clients[0]));
+    world.run_until("east to yield, or to win too", |_| sales[0].is_ready());
     world.clear_filter();
     let held = world.take_held();
     release(&mut world, held);
