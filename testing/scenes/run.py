@@ -73,7 +73,7 @@ def short(number: float | None) -> str:
 
 def scenes() -> dict[str, tuple[Path, dict[str, Any]]]:
     """Each scene's file and targets, by its name."""
-    found = {}
+    found: dict[str, tuple[Path, dict[str, Any]]] = {}
     for file in sorted(HERE.rglob("pass.toml"), reverse=True):
         targets = tomllib.loads(file.read_text())
         common = targets.pop("all") | {"violations": {"max": 0}}
