@@ -135,8 +135,8 @@ impl Admin {
                 eprintln!("{node} is forgotten");
             }
             Command::Overrule { lane } => {
-                if *lane > cluster.lanes {
-                    let epoch_lane = cluster.lanes;
+                if !cluster.layout().has_lane(Lane(*lane)) {
+                    let epoch_lane = cluster.layout().epoch_lane();
                     return Err(Exit::usage(format!(
                         "there is no lane {lane}; the last is the epoch lane, {epoch_lane}"
                     )));

@@ -123,9 +123,8 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
 }
 
 async fn start_nodes() -> Cluster {
-    let streams = (0..3).flat_map(|origin| {
-        (0..LAYOUT.lanes).map(move |lane| Stream { lane: Lane(lane), origin: Origin(origin) })
-    });
+    let streams = (0..3)
+        .flat_map(|origin| LAYOUT.data_lanes().map(move |lane| Stream { lane, origin: Origin(origin) }));
     let history: Arc<History> = Arc::new(streams.map(|stream| (stream, write_stream(stream))).collect());
     let mut regions = ["east", "central", "far"].map(|name| Region { name: name.into(), nodes: Vec::new() });
     for id in (0..NODES).map(NodeId) {
@@ -138,7 +137,7 @@ async fn start_nodes() -> Cluster {
             }
         });
     }
-    let Layout { shards, lanes, stagger, max_entry_bytes, .. } = LAYOUT;
+    let (Layout { shards, stagger, max_entry_bytes, .. }, lanes) = (LAYOUT, LAYOUT.founding_lanes());
     Cluster {
         id: ClusterId(1),
         shards,
@@ -173,7 +172,8 @@ async fn append(cluster: &Cluster, clients: usize, sessions: usize, depth: usize
 
 async fn read(cluster: Cluster) {
     let session = Client::connect(ClientOptions::new(cluster).region("east")).await.unwrap().session();
-    let total = (3 * u64::from(LAYOUT.lanes) * EPOCHS * RECORDS_PER_EPOCH * ENTRIES_PER_RECORD) as usize;
+    let total =
+        (3 * u64::from(LAYOUT.founding_lanes()) * EPOCHS * RECORDS_PER_EPOCH * ENTRIES_PER_RECORD) as usize;
     let (mut seen, began) = (0, Instant::now());
     let mut reader = session.read(0..LAYOUT.shards, Start::Beginning, Until::Forever).await.unwrap();
     while seen < total {

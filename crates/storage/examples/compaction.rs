@@ -38,9 +38,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn streams() -> impl Iterator<Item = Stream> {
-    (0..ORIGINS).flat_map(|origin| {
-        (0..LAYOUT.lanes).map(move |lane| Stream { lane: Lane(lane), origin: Origin(origin) })
-    })
+    (0..ORIGINS)
+        .flat_map(|origin| LAYOUT.data_lanes().map(move |lane| Stream { lane, origin: Origin(origin) }))
 }
 
 /// Far more than a compressor's window holds.

@@ -100,7 +100,8 @@ fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Err
 
 /// Keeps about 2 GiB, as the lanes would.
 fn trim(store: &mut Store) {
-    let kept_records = (2 << 30) / (ENTRIES_PER_RECORD * ENTRY.len() as u64 * u64::from(LAYOUT.lanes));
+    let kept_records =
+        (2 << 30) / (ENTRIES_PER_RECORD * ENTRY.len() as u64 * u64::from(LAYOUT.founding_lanes()));
     for stream in LAYOUT.all_lanes().map(|lane| Stream { lane, origin: Origin(0) }) {
         store.take_trim_scan(stream).inspect(|trim| store.apply_trim(stream, trim));
         let index = store.tip(stream).position.index.saturating_sub(kept_records);
@@ -112,8 +113,10 @@ fn trim(store: &mut Store) {
 }
 
 fn record(number: u64, chunks: &mut ChunksBuilder) -> Record {
-    let (lane, index) =
-        (Lane((number % u64::from(LAYOUT.lanes)) as u16), number / u64::from(LAYOUT.lanes) + 1);
+    let (lane, index) = (
+        Lane((number % u64::from(LAYOUT.founding_lanes())) as u16),
+        number / u64::from(LAYOUT.founding_lanes()) + 1,
+    );
     let mut clock = Stamp::new(Epoch(index), 0, lane, Origin(0));
     for shard in
         std::iter::repeat(lane).flat_map(|lane| LAYOUT.shards_of(lane)).take(ENTRIES_PER_RECORD as usize)

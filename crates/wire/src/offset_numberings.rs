@@ -45,7 +45,7 @@ pub struct RestoredNumbering {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct OffsetNumberings {
     pub restored: RestoredNumbering,
-    /// Each [`LaneNumbering`], indexed by lane. The epoch lane has no shards, and so none.
+    /// Each [`LaneNumbering`], indexed by lane. The epoch lane has no shards, so it has none, or zero.
     pub lanes: Vec<u32>,
 }
 

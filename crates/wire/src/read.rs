@@ -48,7 +48,7 @@ impl Selection {
     pub fn fits(&self, layout: Layout) -> bool {
         let Self::Only(shards) = self else { return true };
         let narrow = shards.partition_point(|shard| *shard <= Shard::ADMISSIONS);
-        narrow <= layout.shards.div_ceil(layout.lanes.into()) as usize + 1
+        narrow <= layout.max_lane_shards() + 1
             && shards.len() - narrow <= Self::MAX_TOPIC_SHARDS
             && shards.is_sorted_by(|a, b| a < b)
     }

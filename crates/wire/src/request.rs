@@ -426,7 +426,7 @@ pub struct Routes {
     /// controller epoch. The former are all higher.
     pub version: (u64, u64),
     pub nodes: Vec<NodeInfo>,
-    /// Indexed by lane, the epoch lane last. Empty until the lanes have been placed.
+    /// Indexed by lane, the epoch lane included. Empty until the lanes have been placed.
     pub lanes: Vec<Route>,
     /// The regions' names in the node's cluster file, by origin. They may be more than the client's file lists.
     pub regions: Vec<String>,

@@ -784,7 +784,7 @@ mod tests {
         let lanes = |shards: Vec<Shard>| {
             shards
                 .into_iter()
-                .map(|it| layout.lane_of(it))
+                .map(|it| layout.founding_lane(it))
                 .collect::<std::collections::BTreeSet<Lane>>()
                 .len()
         };

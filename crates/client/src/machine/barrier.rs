@@ -76,7 +76,7 @@ impl ClientCore {
     fn begin_barrier(&mut self, now: Time) -> Option<(PendingOp<Barrier>, Arc<Completion>)> {
         let Planned { mailbox, completion, .. } = self.barriers.next.take_if(|next| next.begin_at <= now)?;
         self.calls.close(mailbox, &mut self.view);
-        let is_lane_down = (0..self.view.layout.lanes).any(|lane| self.view.head(Lane(lane)).is_none());
+        let is_lane_down = self.view.layout.data_lanes().any(|lane| self.view.head(lane).is_none());
         let ask_at = if is_lane_down { now } else { now + PATIENCE };
         let new_epoch = NewEpoch { ask_at, call: None, first_seen: None };
         Some((self.begin(now, Barrier { stage: Stage::Unasked, new_epoch }), completion))
@@ -121,7 +121,7 @@ impl Barrier {
 impl Stage {
     /// Returns whether the client has seen every lane's clock.
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, Refusal> {
-        let lanes = (0..ctx.view.layout.lanes).map(Lane);
+        let lanes = ctx.view.layout.data_lanes();
         if let Self::Unasked = self {
             let mut nodes = Vec::from_iter(lanes.clone().flat_map(|lane| ctx.view.replicas(lane)).copied());
             nodes.sort_unstable();

@@ -23,7 +23,8 @@ pub struct Follow {
     session: SessionState,
     pub(super) context: Context,
     asked: BTreeMap<Lane, CallId>,
-    next_lane: Option<Lane>,
+    /// The place among the data lanes of the next one to ask.
+    next_place: Option<usize>,
     ask_at: Time,
     turns: u32,
     has_answer: bool,
@@ -59,7 +60,7 @@ impl Follow {
             session: session.clone(),
             context,
             asked: BTreeMap::new(),
-            next_lane: None,
+            next_place: None,
             ask_at: Time::default(),
             turns: 0,
             has_answer: false,
@@ -86,7 +87,7 @@ impl Follow {
         // Until a node has spoken, there may be regions that the cluster file does not list.
         let unknown = |origin: Origin| view.has_pong && origin.0 >= view.origins;
         let is_impossible = |origin, stamp: Stamp, lane| {
-            stamp.origin() != origin || unknown(origin) || lane > view.layout.epoch_lane()
+            stamp.origin() != origin || unknown(origin) || !view.layout.has_lane(lane)
         };
         let seen = self.context.seen.iter().map(|(origin, stamp)| (origin, stamp, stamp.lane()));
         let claimed = self.claims.iter().map(|it| (it.stamp.origin(), it.stamp, it.anchor.lane));
@@ -178,7 +179,7 @@ impl Follow {
         let (mut known, mut hearsay) = (SignedPositions::default(), SignedPositions::default());
         for (origin, commit) in self.context.signed.iter() {
             let Anchor { lane, position } = commit.record;
-            if origin.0 >= view.origins || lane > view.layout.epoch_lane() {
+            if origin.0 >= view.origins || !view.layout.has_lane(lane) {
                 continue;
             }
             match view.signed_commits.furthest(lane) {
@@ -193,14 +194,16 @@ impl Follow {
 
     /// Asks one more lane, without waiting for the last, which may be dead.
     fn ask_next(&mut self, ctx: &mut OpContext) {
-        let (local, lanes) = (self.context.seen[ctx.view.origin], ctx.view.layout.lanes);
-        let lane = match self.next_lane {
-            Some(lane) => lane,
-            None if local > ctx.view.after => local.lane(),
-            None => Lane(ctx.view.random.u16(..lanes)),
+        let (local, layout) = (self.context.seen[ctx.view.origin], ctx.view.layout);
+        let count = layout.data_lane_count();
+        let at = |place| (place, layout.data_lanes().nth(place).expect("it is below the count"));
+        let (place, lane) = match self.next_place {
+            Some(place) => at(place),
+            None if local > ctx.view.after => (local.lane().0.into(), local.lane()),
+            None => at(ctx.view.random.u16(..count as u16).into()),
         };
         self.asked.entry(lane).or_insert_with(|| ctx.ask_end(lane, Selection::Only(Vec::new())));
-        self.next_lane = Some(Lane((lane.0 + 1) % lanes));
+        self.next_place = Some((place + 1) % count);
         self.ask_at = ctx.now + ctx.view.backoff(SHORT_WAIT, (self.turns / 16).min(4));
         self.turns += 1;
     }

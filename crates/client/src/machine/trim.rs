@@ -77,7 +77,9 @@ impl TrimShards {
             if !view.trimmable.contains(shard) {
                 return Err(TrimError::Forbidden);
             }
-            self.lanes.entry(view.layout.lane_of(shard)).or_default().push((shard, part.place()));
+            for lane in view.layout.lanes_of(shard) {
+                self.lanes.entry(lane).or_default().push((shard, part.place()));
+            }
         }
         if self.lanes.is_empty() { Err(TrimError::NoShards) } else { Ok(()) }
     }

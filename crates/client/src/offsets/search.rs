@@ -82,7 +82,7 @@ impl<'a> Search<'a> {
         at_end.iter().for_each(|counted| floor.merge(&counted.floor));
         let starts = shards.iter().zip(&at_end).map(|(shard, counted)| (*shard, counted.last_dropped));
         let (shard, start) = starts.max_by_key(|(_, start)| start.clock).ok_or(ReadError::NoShards)?;
-        let lane = client.cluster().layout().of(client.origin()).lane_of(shard);
+        let lane = client.cluster().layout().of(client.origin()).founding_lane(shard);
         Ok(Self {
             client,
             shards,
@@ -324,10 +324,7 @@ impl<'a> Search<'a> {
         let (layout, mut streams) = (self.client.cluster().layout(), BTreeMap::<Stream, Vec<Shard>>::new());
         for (origin, _) in high.iter().filter(|(origin, stamp)| *stamp > low[*origin]) {
             for &shard in self.shards {
-                streams
-                    .entry(Stream { lane: layout.of(origin).lane_of(shard), origin })
-                    .or_default()
-                    .push(shard);
+                layout.streams_of(shard, origin).for_each(|it| streams.entry(it).or_default().push(shard));
             }
         }
         let sample = |(stream, shards): (Stream, _)| {

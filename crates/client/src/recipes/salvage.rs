@@ -3,8 +3,6 @@
 //! Nothing says which shards a lost record had entries for, so it stops every reader of its lane. But the records of
 //! Kafka's groups and of snapshots' indexes merge in any order, and what is left of them is a state that can be used.
 
-use sennit_wire::Stream;
-
 use crate::machine::{Passing, Salvage};
 use crate::{Bookmark, Entry, ReadError, Reader, Session, Shard, Start, Until};
 
@@ -21,10 +19,11 @@ impl Session {
         let mut start = self.trimmed(&end).await?.lowest_place();
         after.iter().for_each(|after| start.merge(&after.lowest_place()));
         for (origin, until) in end.lowest_place().iter().filter(|(origin, until)| *until > start[*origin]) {
-            let stream = Stream { lane: client.cluster().layout().of(origin).lane_of(shard), origin };
-            entries.extend(
-                client.shared().run(Salvage::new(stream, shard, start[origin], until, passing)).await?,
-            );
+            for stream in client.cluster().layout().streams_of(shard, origin) {
+                entries.extend(
+                    client.shared().run(Salvage::new(stream, shard, start[origin], until, passing)).await?,
+                );
+            }
         }
         entries.sort_by_key(|entry| entry.stamp);
         while let Some(entry) = reader.next().await.transpose()? {

@@ -229,7 +229,7 @@ fn a_bookmark_of_more_parts_than_a_reader_has_room_for_gets_one_cursor_for_each_
         let skipped = trial.order().into_iter().filter(is_skipped).collect();
         let expected = trial.read_everything(&mut reader, &skipped).unwrap();
         assert_eq!(trial.delivered, expected);
-        let streams = usize::from(trial.world.layout.lanes) * trial.world.sites.len();
+        let streams = trial.world.layout.data_lane_count() * trial.world.sites.len();
         assert!(trial.region.cursors() <= streams + 1, "{} cursors", trial.region.cursors());
     });
 }
@@ -373,7 +373,7 @@ fn an_idle_follower_only_renews_its_reads() {
         trial.read(&mut reader, |trial| trial.region.now > quiet_from).unwrap();
         let before = trial.region.requests;
         trial.read(&mut reader, |trial| trial.region.now.0 > quiet_from.0 + 1_900_000_000).unwrap();
-        let (cursors, pings) = (usize::from(trial.world.layout.lanes) * trial.world.sites.len() + 1, 6);
+        let (cursors, pings) = (trial.world.layout.data_lane_count() * trial.world.sites.len() + 1, 6);
         assert!(trial.region.requests - before <= cursors + pings);
     });
 }

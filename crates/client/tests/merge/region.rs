@@ -66,7 +66,8 @@ impl Region {
         let regions = world
             .origins()
             .map(|origin| sennit_wire::Region { name: format!("r{origin}"), nodes: nodes.clone() });
-        let Layout { shards, lanes, stagger, max_entry_bytes, .. } = world.layout;
+        let (Layout { shards, stagger, max_entry_bytes, .. }, lanes) =
+            (world.layout, world.layout.founding_lanes());
         let cluster = Cluster {
             id: ClusterId(7),
             shards,

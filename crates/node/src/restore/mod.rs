@@ -302,13 +302,13 @@ fn new_cluster(backup: &Backup, regions: &[(String, Vec<Site>)]) -> Result<Clust
             living.join(", ")
         ));
     }
-    let Layout { shards, lanes, max_entry_bytes, stagger, .. } = backup.layout();
+    let layout @ Layout { shards, max_entry_bytes, stagger, .. } = backup.layout();
     let empty =
         backup.regions().iter().map(|name| Region { name: name.clone(), nodes: Vec::new() }).collect();
     let mut cluster = Cluster {
         id: backup.cluster(),
         shards,
-        lanes,
+        lanes: layout.founding_lanes(),
         max_entry_bytes,
         stagger,
         authority: None,

@@ -36,7 +36,10 @@ async fn a_mistaken_hello_is_told_what_is_wrong() {
     let good = hello(&fixture, Caller::Client { token: None });
     for (hello, rejection) in [
         (Hello { cluster: ClusterId(7), ..good.clone() }, Rejection::OtherCluster),
-        (Hello { layout: Layout { lanes: 3, ..good.layout }, ..good.clone() }, Rejection::OtherLayout),
+        (
+            Hello { layout: Layout::new(good.layout.shards, 3, good.layout.max_entry_bytes), ..good.clone() },
+            Rejection::OtherLayout,
+        ),
         (Hello { callee: NodeId(99), ..good.clone() }, Rejection::OtherNode(good.callee)),
     ] {
         assert_eq!(Raw::plain(&fixture).await.greet(&hello).await, Some(Greeting::Rejected(rejection)));

@@ -23,10 +23,7 @@ pub(super) struct DeletionFence(BTreeMap<Lane, u64>);
 impl DeletionFence {
     pub fn lanes_behind(&self, ctx: &NodeContext, catalogue: &Catalogue) -> Vec<Lane> {
         let wanted: u64 = catalogue.deleted().map(|(_, count)| u64::from(count.deleted_shards())).sum();
-        (0..ctx.setup.layout.lanes)
-            .map(Lane)
-            .filter(|lane| self.0.get(lane).copied().unwrap_or(0) < wanted)
-            .collect()
+        ctx.setup.layout.data_lanes().filter(|lane| self.0.get(lane).copied().unwrap_or(0) < wanted).collect()
     }
 
     pub fn query(&self, ctx: &mut NodeContext, committed: &Catalogue) {

@@ -227,7 +227,7 @@ impl RegionHead {
         let committed = ctx.tip(log.lane).clock.epoch();
         if committed > self.announced {
             self.announced = committed;
-            for lane in (0..ctx.setup.layout.lanes).map(Lane) {
+            for lane in ctx.setup.layout.data_lanes() {
                 head.send_clock_update(ctx, log, lane, log.state.admissions.count().saturating_sub(2));
             }
         }
@@ -238,7 +238,7 @@ impl RegionHead {
             RegionAction::Respond(to, response) if self.old_leases.is_answering(to, &response) => {}
             RegionAction::Respond(to, response) => ctx.respond(to, response),
             RegionAction::SendShardCount(topic) => {
-                for lane in (0..ctx.setup.layout.lanes).map(Lane) {
+                for lane in ctx.setup.layout.data_lanes() {
                     send_shard_counts(ctx, log, lane, topic..=topic);
                 }
             }

@@ -103,7 +103,7 @@ impl GapFiller {
         } else {
             // Nothing says which shards had entries in records that were never uploaded.
             let (layout, lane) = (ctx.setup.layout, loss.stream.lane);
-            let of_topics = state.shard_counts.shards().filter(|shard| layout.lane_of(*shard) == lane);
+            let of_topics = state.shard_counts.shards().filter(|shard| layout.has_held(lane, *shard));
             Vec::from_iter(layout.shards_of(lane).chain(of_topics).map(|shard| (shard, end.clock)))
         };
         let definitions = state.catalogue.topics.values().map(|it| it.definition.to_bytes());

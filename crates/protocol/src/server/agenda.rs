@@ -4,7 +4,7 @@
 //! turn visit every lane in which the node has a role. So a change that nobody noted here is late by half an interval
 //! at most, and is never lost.
 
-use sennit_wire::Lane;
+use sennit_wire::{Lane, Layout};
 
 #[derive(Default)]
 pub(super) struct Agenda {
@@ -47,9 +47,9 @@ impl Agenda {
         self.due.append(&mut self.syncing);
     }
 
-    /// The lanes that are due, ascending. Inputs may name lanes after the `last`, which do not exist.
-    pub fn take_due(&mut self, last: Lane) -> &[Lane] {
-        self.due.retain(|lane| *lane <= last);
+    /// The lanes that are due, ascending. Inputs may name lanes that do not exist.
+    pub fn take_due(&mut self, layout: Layout) -> &[Lane] {
+        self.due.retain(|lane| layout.has_lane(*lane));
         self.due.sort_unstable();
         self.due.dedup();
         let before = self.visited.len();

@@ -6,7 +6,7 @@ use sennit_wire::{
     Response, Routes, Stamp, Stream,
 };
 
-use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
+use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::keep::history::doubtful_end;
 use crate::keep::retention::{Retention, cutoffs_of, expired_of, missed_of};
@@ -302,7 +302,8 @@ impl Server {
                 self.subscriptions.subscribe(ctx, &self.replicas, from, principal, *request)
             }
             Request::OpenEpoch { after } => {
-                self.region.open_epoch(ctx, epoch_lane_mut(&mut self.replicas), after)
+                let lane = epoch_lane_mut(ctx, &mut self.replicas);
+                self.region.open_epoch(ctx, lane, after)
             }
             Request::Count { id, stream, shards, at } => {
                 let response = self.counter.count(ctx, &mut self.replicas, id, stream, &shards, at);
@@ -336,7 +337,8 @@ impl Server {
             | Request::LoosenKeys { .. }
             | Request::SetSettings { .. }
             | Request::MarkBucket { .. } => {
-                self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)
+                let lane = epoch_lane_mut(ctx, &mut self.replicas);
+                self.region.handle_request(ctx, lane, from, principal, request)
             }
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.setup.layout.epoch_lane();
@@ -346,7 +348,7 @@ impl Server {
                         && self.known_trims.may_serve(ctx, it)
                         && !it.log().state.catalogue.is_incomplete(ctx)
                 };
-                let response = match self.replicas.last().filter(can_answer) {
+                let response = match Some(epoch_lane(ctx, &self.replicas)).filter(can_answer) {
                     Some(it) => it.log().state.catalogue.answer(
                         ctx,
                         id,
@@ -388,7 +390,7 @@ impl Server {
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
-        let lanes = self.ctx.map.placements().take(self.ctx.setup.layout.lanes.into());
+        let lanes = self.ctx.map.placements().filter(|(lane, _)| self.ctx.setup.layout.is_data_lane(*lane));
         let overrules =
             Vec::from_iter(lanes.map(|(lane, it)| (lane, it.last_overruled)).filter(|(_, it)| it.0 > 0));
         if !overrules.is_empty() {
@@ -447,7 +449,7 @@ impl Server {
                 verification.handle_answer(ctx, &mut self.lookups, answer)
             }
             Some(ReadWaiter::EpochAdvancer(origin)) => {
-                let lane = epoch_lane_mut(&mut self.replicas);
+                let lane = epoch_lane_mut(ctx, &mut self.replicas);
                 if origin == ctx.setup.origin {
                     self.retention.handle_answer(ctx, lane, ticket, answer.clone());
                 }

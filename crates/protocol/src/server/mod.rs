@@ -285,7 +285,9 @@ impl Server {
         Handovers::offer(ctx, &before, &self.senders);
         ctx.known.ranges.is_stale = true;
         let (old, new) = (before.routes(&ctx.setup.cluster), ctx.map.routes(&ctx.setup.cluster));
-        if old.lanes != new.lanes && ctx.map.lanes.last().is_some_and(|it| it.head() == ctx.setup.me) {
+        if old.lanes != new.lanes
+            && ctx.map.placement(ctx.setup.layout.epoch_lane()).is_some_and(|it| it.head() == ctx.setup.me)
+        {
             RemoteRegions::announce_routes(ctx);
         }
         if before.region_uuids.0[ctx.setup.origin] != ctx.region_uuid() {
@@ -378,13 +380,13 @@ impl Server {
 
 /// The epoch lane's log, if this node is its head and has committed a record as such.
 fn led_epoch_lane<'a>(ctx: &NodeContext, replicas: &'a [Replica]) -> Option<&'a Log> {
-    replicas.last().filter(|it| it.as_head().is_some() && it.is_active(ctx)).map(Replica::log)
+    Some(epoch_lane(ctx, replicas)).filter(|it| it.as_head().is_some() && it.is_active(ctx)).map(Replica::log)
 }
 
-fn epoch_lane(replicas: &[Replica]) -> &Replica {
-    replicas.last().expect("every region has an epoch lane")
+fn epoch_lane<'a>(ctx: &NodeContext, replicas: &'a [Replica]) -> &'a Replica {
+    &replicas[usize::from(ctx.setup.layout.epoch_lane().0)]
 }
 
-fn epoch_lane_mut(replicas: &mut [Replica]) -> &mut Replica {
-    replicas.last_mut().expect("every region has an epoch lane")
+fn epoch_lane_mut<'a>(ctx: &NodeContext, replicas: &'a mut [Replica]) -> &'a mut Replica {
+    &mut replicas[usize::from(ctx.setup.layout.epoch_lane().0)]
 }

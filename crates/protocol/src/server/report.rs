@@ -141,11 +141,8 @@ impl Server {
             max_version: PEER_VERSION,
             wall_ms: ctx.clocks.wall_ms,
             settings: ctx.store.settings().clone(),
-            is_retention_suspended: self
-                .replicas
-                .last()
-                .is_some_and(|it| it.log().state.retention.is_suspended()),
-            is_joining: epoch_lane(&self.replicas).log().state.catalogue.is_joining(ctx),
+            is_retention_suspended: epoch_lane(ctx, &self.replicas).log().state.retention.is_suspended(),
+            is_joining: epoch_lane(ctx, &self.replicas).log().state.catalogue.is_joining(ctx),
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {

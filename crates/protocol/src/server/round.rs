@@ -111,7 +111,7 @@ impl Server {
         self.follow_map();
         self.mirrors.advance(&mut self.ctx, &self.replicas);
         let mut has_opened = false;
-        for &lane in self.agenda.take_due(self.ctx.setup.layout.epoch_lane()) {
+        for &lane in self.agenda.take_due(self.ctx.setup.layout) {
             let replica = &mut self.replicas[usize::from(lane.0)];
             // A client that heard of the new generation elsewhere has already sent again, to no avail.
             if replica.take_deposed() {
@@ -122,9 +122,10 @@ impl Server {
             self.counter.answer_runs(&mut self.ctx, replica);
             has_opened |= !was_active && replica.is_active(&self.ctx);
         }
-        self.region.advance(&mut self.ctx, epoch_lane_mut(&mut self.replicas));
+        let epoch_replica = epoch_lane_mut(&self.ctx, &mut self.replicas);
+        self.region.advance(&mut self.ctx, epoch_replica);
         if self.region.take_are_horizons_due() {
-            self.retention.send_horizons(&mut self.ctx, epoch_lane_mut(&mut self.replicas));
+            self.retention.send_horizons(&mut self.ctx, epoch_replica);
         }
         let led = led_epoch_lane(&self.ctx, &self.replicas);
         self.settings.advance(&mut self.ctx, led);
@@ -195,7 +196,8 @@ impl Server {
         RemoteRegions::tick(ctx);
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
         self.replicas.iter_mut().for_each(|replica| replica.tick(ctx));
-        self.region.tick(ctx, epoch_lane_mut(&mut self.replicas));
+        let epoch_replica = epoch_lane_mut(ctx, &mut self.replicas);
+        self.region.tick(ctx, epoch_replica);
         self.region.notice.tick(ctx, &self.replicas, &self.clients);
         self.counter.tick(ctx, &mut self.replicas);
         self.retention.tick(ctx, &mut self.replicas, &mut self.region);
@@ -259,7 +261,7 @@ impl Server {
             true => self.ctx.flow.interval.wake_at(),
             false => self
                 .region
-                .wake_at(epoch_lane(&self.replicas))
+                .wake_at(epoch_lane(&self.ctx, &self.replicas))
                 .min(self.reads.wake_at(self.ctx.now).min(self.subscriptions.wake_at())),
         };
         self.tick_at.min(live).min(self.controller.heartbeat_at()).min(self.ctx.flow.scheduler.wake_at())

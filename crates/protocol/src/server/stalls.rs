@@ -42,7 +42,7 @@ impl Server {
                 self.mirrors.stall(ctx, origin).map(|reason| (Subject::Copying(origin), (0, reason))),
             );
             let admitted = ctx.tip(ctx.setup.layout.epoch_lane()).deps[origin].0;
-            let waiting = self.region.why_not_admitted(ctx, epoch_lane(&self.replicas), origin);
+            let waiting = self.region.why_not_admitted(ctx, epoch_lane(ctx, &self.replicas), origin);
             present.extend(waiting.map(|reason| (Subject::Admission(origin), (admitted, reason))));
         }
         self.stalls.update(ctx, present);

@@ -438,7 +438,11 @@ impl ClusterMap {
     }
 
     pub fn numberings(&self, layout: Layout) -> OffsetNumberings {
-        let lanes = self.lanes.iter().take(layout.lanes.into()).map(|it| it.numbering).collect();
+        let mut lanes = Vec::new();
+        for (lane, placement) in self.placements().filter(|(lane, _)| layout.is_data_lane(*lane)) {
+            lanes.resize(lane.0.into(), 0);
+            lanes.push(placement.numbering);
+        }
         OffsetNumberings { restored: self.restored_numbering, lanes }
     }
 
@@ -446,8 +450,8 @@ impl ClusterMap {
     /// regions' entries among the region's own, on every shard.
     pub fn renumber(&mut self, layout: Layout, overruled: Lane) {
         let next = self.numberings(layout).next_for_lane().0;
-        for (lane, placement) in (0..layout.lanes).map(Lane).zip(&mut self.lanes) {
-            if overruled == lane || overruled == layout.epoch_lane() {
+        for (lane, placement) in (0..).map(Lane).zip(&mut self.lanes) {
+            if layout.is_data_lane(lane) && (overruled == lane || overruled == layout.epoch_lane()) {
                 assert!(next > placement.numbering, "N4: the numbering of lane {lane} did not rise");
                 placement.numbering = next;
             }

@@ -66,7 +66,7 @@ impl SharedEntries {
     pub fn with(&self, layout: Layout, lane: Lane, clock: Stamp) -> SharedWith {
         let shards = self.shards.iter().map(|(shard, stamp)| (*shard, *stamp));
         SharedWith {
-            shards: shards.filter(|(shard, _)| layout.lane_of(*shard) == lane).collect(),
+            shards: shards.filter(|(shard, _)| layout.has_held(lane, *shard)).collect(),
             decided: self.coordinators.get(&lane).copied().unwrap_or_default(),
             forgotten: self.forgotten.unwrap_or(clock),
         }

@@ -35,10 +35,10 @@ impl Identity {
             Err(OpenError::OtherCluster { found: cluster, expected: self.cluster })
         } else if (node, origin) != (self.node, self.origin) {
             Err(OpenError::OtherNode { node, origin })
-        } else if !layout.has_same_lanes(&self.layout) {
+        } else if !layout.has_same_founding(&self.layout) {
             Err(OpenError::OtherLayout {
                 shards: layout.shards,
-                lanes: layout.lanes,
+                lanes: layout.founding_lanes(),
                 stagger: layout.stagger,
             })
         } else {
@@ -49,10 +49,10 @@ impl Identity {
 
 impl Wire for Identity {
     fn encode(&self, out: &mut Encoder) {
-        let Layout { shards, lanes, max_entry_bytes, stagger, .. } = self.layout;
+        let Layout { shards, max_entry_bytes, stagger, .. } = self.layout;
         self.cluster.encode(out);
         (self.node, self.origin).encode(out);
-        (shards, lanes).encode(out);
+        (shards, self.layout.founding_lanes()).encode(out);
         (max_entry_bytes, stagger).encode(out);
     }
 
@@ -63,7 +63,7 @@ impl Wire for Identity {
             cluster,
             node,
             origin,
-            layout: Layout { stagger, ..Layout::new(shards, lanes, max_entry_bytes) },
+            layout: Layout::new(shards, lanes, max_entry_bytes).with_stagger(stagger),
         })
     }
 }

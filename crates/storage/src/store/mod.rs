@@ -260,8 +260,9 @@ impl Store {
         let before = log.cache.bytes();
         log.cache.push(&log.tip.stream_state, record.clone(), lsn);
         if record.header().stream.origin == self.identity.origin {
-            let max_bytes =
-                self.options.cache_bytes / ADMISSIONS_FRACTION / u64::from(self.identity.layout.lanes);
+            let max_bytes = self.options.cache_bytes
+                / ADMISSIONS_FRACTION
+                / self.identity.layout.data_lane_count() as u64;
             log.cache.admissions.push(&log.tip.stream_state, &record, max_bytes as usize);
         }
         // A backlog passes through once, and the allocator could not reuse what it pushed out.

@@ -53,8 +53,13 @@ fn someone_elses_folder_is_refused_even_if_its_identity_file_is_damaged() {
         assert!(matches!(cluster, OpenError::OtherCluster { found: ClusterId(7), .. }));
         let node = refusal(&rig.disk, Identity { node: NodeId(2), ..IDENTITY });
         assert!(matches!(node, OpenError::OtherNode { node: NodeId(1), .. }));
-        let layout =
-            refusal(&rig.disk, Identity { layout: Layout { lanes: 3, ..IDENTITY.layout }, ..IDENTITY });
+        let layout = refusal(
+            &rig.disk,
+            Identity {
+                layout: Layout::new(IDENTITY.layout.shards, 3, IDENTITY.layout.max_entry_bytes),
+                ..IDENTITY
+            },
+        );
         assert!(matches!(layout, OpenError::OtherLayout { lanes: 2, .. }));
         rig.flip("identity", 9);
     }

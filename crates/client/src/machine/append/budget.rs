@@ -6,7 +6,7 @@
 
 use std::task::Waker;
 
-use sennit_wire::{Body, Lane, Layout, Sequence, Shard, Time};
+use sennit_wire::{Body, Lane, Layout, PerLane, Sequence, Shard, Time};
 
 use super::in_flight::Batch;
 use crate::machine::Tuning;
@@ -34,7 +34,7 @@ pub struct LaneBudget {
 
 pub struct BufferBudget {
     layout: Layout,
-    lanes: Vec<LaneBudget>,
+    lanes: PerLane<LaneBudget>,
     bytes: usize,
     /// For each sequence.
     lane_limits: [usize; 2],
@@ -49,18 +49,18 @@ impl BufferBudget {
     pub fn new(layout: Layout, tuning: &Tuning) -> Self {
         Self {
             layout,
-            lanes: vec![LaneBudget::default(); layout.lanes.into()],
+            lanes: layout.data_lanes().map(|lane| (lane, LaneBudget::default())).collect(),
             bytes: 0,
             lane_limits: [tuning.lane_bytes, tuning.lane_bytes / ATOMIC_FRACTION].map(|limit| limit.max(1)),
             is_lifted: false,
             client_limit: tuning.client_bytes,
-            share: (tuning.client_bytes / 2 / usize::from(layout.lanes)).max(1),
+            share: (tuning.client_bytes / 2 / layout.data_lane_count()).max(1),
         }
     }
 
     #[inline]
     pub fn lane(&mut self, lane: Lane) -> &mut LaneBudget {
-        &mut self.lanes[usize::from(lane.0)]
+        &mut self.lanes[lane]
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,7 +70,7 @@ impl BufferBudget {
     /// A lane with no room always holds something, so its own next receipt or deadline wakes it.
     #[inline]
     pub fn check(&self, lane: Lane, sequence: Sequence) -> Result<(), NoRoom> {
-        let held = self.lanes[usize::from(lane.0)].bytes[sequence as usize];
+        let held = self.lanes[lane].bytes[sequence as usize];
         let fits = held < self.lane_limits[sequence as usize]
             && (self.bytes < self.client_limit || held < self.share);
         if fits || self.is_lifted { Ok(()) } else { Err(NoRoom(lane)) }
@@ -120,7 +120,7 @@ impl BufferBudget {
     }
 
     pub fn wake_all(&mut self, wakers: &mut Vec<Waker>) {
-        self.lanes.iter_mut().for_each(|lane| wakers.append(&mut lane.waiting));
+        self.lanes.values_mut().for_each(|lane| wakers.append(&mut lane.waiting));
     }
 
     pub fn wait(&mut self, lane: Lane, waker: &Waker, wakers: &mut Vec<Waker>) {
@@ -136,9 +136,9 @@ impl BufferBudget {
 
 /// The lanes that an atomic append waits for, each once. A key's lane may hold none of the shards.
 fn lanes_of(layout: Layout, coordinator: Lane, shards: &[Shard]) -> impl Iterator<Item = Lane> {
-    let lanes = shards.iter().map(move |shard| layout.lane_of(*shard));
+    let lanes = shards.iter().map(move |shard| layout.append_lane(*shard));
     let is_new = move |(place, lane): &(usize, Lane)| {
-        shards[..*place].iter().all(|earlier| layout.lane_of(*earlier) != *lane)
+        shards[..*place].iter().all(|earlier| layout.append_lane(*earlier) != *lane)
     };
     let is_apart = lanes.clone().all(|lane| lane != coordinator);
     lanes.enumerate().filter(is_new).map(|(_, lane)| lane).chain(is_apart.then_some(coordinator))

@@ -178,7 +178,7 @@ impl Conditions {
     /// C10: the bookmark's signed positions in the client's region, where it has seen none as far itself.
     pub(super) fn unseen_commits(&self, view: &View) -> Vec<SignedCommit> {
         let is_news = |Anchor { lane, position }| {
-            lane <= view.layout.epoch_lane()
+            view.layout.has_lane(lane)
                 && view.signed_commits.furthest(lane).is_none_or(|own| own.record.position < position)
         };
         let signed = self.bookmark.iter().flat_map(|bookmark| bookmark.signed.iter());

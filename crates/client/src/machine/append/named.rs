@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sennit_wire::{
-    Epoch, Lane, Layout, OtherOwner, Ownership, Request, Response, Shard, ShardRanges, Shards, Time,
+    Epoch, Lane, Layout, OtherOwner, Ownership, PerLane, Request, Response, Shard, ShardRanges, Shards, Time,
     WriterId, WriterState,
 };
 
@@ -31,8 +31,8 @@ pub struct NamedWriter {
     id: WriterId,
     layout: Layout,
     session: SessionState,
-    /// One for each lane, as of the opening.
-    writer_states: Vec<WriterState>,
+    /// One for each data lane, as of the opening.
+    writer_states: PerLane<WriterState>,
     ownership: Ownership,
     next_number: u64,
     /// The last number that was submitted, or the end of those straight after it that were found to be committed.
@@ -101,15 +101,16 @@ impl NamedWriter {
     /// Whether an append is atomic, and the lane that decides it may have been overruled since the name was claimed.
     fn may_have_lost_its_decision(&self, shards: &[Shard], overrules_at_claim: u64) -> bool {
         shards.len() > 1
-            && self.writer_states[usize::from(self.lane_for(shards).0)].overruled_ms > 0
-            && overrules(&self.writer_states) != overrules_at_claim
+            && self.writer_states[self.lane_for(shards)].overruled_ms > 0
+            && overrules(self.writer_states.values()) != overrules_at_claim
     }
 
     /// The same, for any of its lanes. The one that decided it would still say that it is committed.
     fn may_have_lost_a_part(&self, shards: &[Shard]) -> bool {
-        let is_overruled =
-            |shard: &Shard| self.writer_states[usize::from(self.layout.lane_of(*shard).0)].overruled_ms > 0;
-        let is_claimed_since = matches!(self.ownership, Ownership::Own { overrules: then, .. } if then == overrules(&self.writer_states));
+        let is_overruled = |shard: &Shard| {
+            self.layout.lanes_of(*shard).any(|lane| self.writer_states[lane].overruled_ms > 0)
+        };
+        let is_claimed_since = matches!(self.ownership, Ownership::Own { overrules: then, .. } if then == overrules(self.writer_states.values()));
         shards.len() > 1 && shards.iter().any(is_overruled) && !is_claimed_since
     }
 
@@ -130,7 +131,7 @@ impl NamedWriter {
         }
         let ends = placements[1..].iter().map(|(epoch, _)| *epoch).chain([Epoch(u64::MAX)]);
         let answers = placements.iter().zip(ends).map(|((from, shards), end)| {
-            let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
+            let state = &self.writer_states[self.lane_for(shards)];
             if shards.len() > 1 {
                 self.has_atomic(state, number, placements)
             } else {
@@ -148,13 +149,13 @@ impl NamedWriter {
             // A lane that has passed the number has it only if it went there.
             Err(_) => has_batched(state, Epoch(0)..fence, number).filter(|has_passed| !has_passed),
         };
-        if fence == Epoch(0) { Some(false) } else { any_of(self.writer_states.iter().map(in_lane)) }
+        if fence == Epoch(0) { Some(false) } else { any_of(self.writer_states.values().map(in_lane)) }
     }
 
     fn has_atomic(&self, state: &WriterState, number: u64, placements: &[(Epoch, Shards)]) -> Option<bool> {
         let is_vouched_for = || {
-            self.writer_states.iter().any(|it| number <= it.multiples_through)
-                || self.writer_states.iter().any(|it| number <= it.atomics_through)
+            self.writer_states.values().any(|it| number <= it.multiples_through)
+                || self.writer_states.values().any(|it| number <= it.atomics_through)
                     && (is_always_atomic(placements) || self.was_passed_while_atomic(number, placements))
         };
         match state.atomics.binary_search(&number) {
@@ -168,7 +169,9 @@ impl NamedWriter {
     fn was_passed_while_atomic(&self, number: u64, placements: &[(Epoch, Shards)]) -> bool {
         let parted = placements.iter().rev().take_while(|(_, shards)| shards.len() > 1).last();
         parted.is_some_and(|&(since, _)| {
-            self.writer_states.iter().any(|it| has_batched(it, since..Epoch(u64::MAX), number) == Some(true))
+            self.writer_states
+                .values()
+                .any(|it| has_batched(it, since..Epoch(u64::MAX), number) == Some(true))
         })
     }
 
@@ -179,7 +182,7 @@ impl NamedWriter {
         self.layout.coordinator(self.id, None, None, &shards)
     }
 
-    pub(super) fn writer_states(&self) -> &[WriterState] {
+    pub(super) fn writer_states(&self) -> &PerLane<WriterState> {
         &self.writer_states
     }
 
@@ -323,7 +326,7 @@ impl OpenWriter {
             id: self.id,
             layout: ctx.view.layout,
             session: SessionState::new(ctx.view.cluster.id),
-            writer_states: std::mem::take(&mut self.writer_states).into_values().collect(),
+            writer_states: std::mem::take(&mut self.writer_states).into_iter().collect(),
             ownership,
             accounted_through: Arc::new(taken_over_at(ownership).into()),
         }
@@ -333,8 +336,7 @@ impl OpenWriter {
         ctx.cancel_all();
         self.id.incarnation = incarnation;
         let (layout, writer) = (ctx.view.layout, self.id);
-        let lanes =
-            (0..layout.lanes).map(Lane).filter(|lane| incarnation > 0 || *lane == layout.home(writer.key));
+        let lanes = layout.data_lanes().filter(|lane| incarnation > 0 || *lane == layout.home(writer.key));
         let mut ask = |lane| ctx.ask(Target::Head(lane), |id| Request::Fence { id, lane, writer });
         self.asked = lanes.map(|lane| (lane, ask(lane))).collect();
         self.writer_states.clear();
@@ -414,7 +416,7 @@ mod tests {
             id: WriterId { key: 1, incarnation: 1 },
             layout: Layout::new(2, 2, 100),
             session: SessionState::new(ClusterId(1)),
-            writer_states: vec![WriterState::default(), busy],
+            writer_states: PerLane::from_iter([(Lane(0), WriterState::default()), (Lane(1), busy)]),
             ownership: Ownership::Own { committed_through: 0, overrules: 0 },
             next_number: 9001,
             accounted_through: Arc::default(),

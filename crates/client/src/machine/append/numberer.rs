@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Epoch, Lane, Numbering, WRITER_WINDOW, WriterState};
+use sennit_wire::{Epoch, Lane, Numbering, PerLane, WRITER_WINDOW, WriterState};
 
 use super::{NamedWriter, Pending};
 
@@ -19,7 +19,7 @@ pub struct Numberer {
     skipped: Option<(u64, u64)>,
     /// The appends to several keys or shards, from the oldest that is not known to be committed.
     atomics: VecDeque<(u64, Pending)>,
-    lanes: Vec<Told>,
+    lanes: PerLane<Told>,
     /// The fence as of which it places keys. See [`sennit_wire::Era`].
     pub era: Epoch,
 }
@@ -33,22 +33,22 @@ struct Told {
 }
 
 impl Numberer {
-    pub fn new(lanes: &[WriterState]) -> Self {
+    pub fn new(lanes: &PerLane<WriterState>) -> Self {
         let told =
             |it: &WriterState| Told { era: it.era, batched_through: it.batched_through, atomics_through: 0 };
-        let era = lanes.iter().map(|it| it.era).max().unwrap_or_default();
+        let era = lanes.values().map(|it| it.era).max().unwrap_or_default();
         Self {
             last: 0,
             skipped: None,
             atomics: VecDeque::new(),
-            lanes: lanes.iter().map(told).collect(),
+            lanes: lanes.iter().map(|(lane, state)| (lane, told(state))).collect(),
             era,
         }
     }
 
     /// Notes an entry of a batch, and adds to that batch's numbering.
     pub fn add_batched(&mut self, number: u64, lane: Lane, batch: &mut Option<Box<Numbering>>) {
-        let told = &mut self.lanes[usize::from(lane.0)];
+        let told = &mut self.lanes[lane];
         if told.era < self.era {
             (told.era, told.batched_through) = (self.era, 0);
             batch.get_or_insert_default().era = self.era;
@@ -75,7 +75,7 @@ impl Numberer {
     /// The numbering of an atomic append, which has been [noted](Self::add_multiple).
     pub fn number_atomic(&mut self, lane: Lane) -> Option<Box<Numbering>> {
         let first_in_doubt = self.skipped.map_or(u64::MAX, |(first, _)| first).min(self.atomics[0].0);
-        let (told, atomics_through) = (&mut self.lanes[usize::from(lane.0)], first_in_doubt - 1);
+        let (told, atomics_through) = (&mut self.lanes[lane], first_in_doubt - 1);
         if atomics_through.saturating_sub(told.atomics_through) < ATOMICS_REPORT_INTERVAL {
             return None;
         }

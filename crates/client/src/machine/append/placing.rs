@@ -23,7 +23,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Body, Epoch, Lane, Refusal, Sequence, Time, TopicId, WriterId};
+use sennit_wire::{Body, Epoch, Lane, PerLane, Refusal, Sequence, Time, TopicId, WriterId};
 
 use super::parked::{Forwards, Line, Parked, ParkedAppend, ParkedLines};
 use super::redo::Redo;
@@ -79,7 +79,7 @@ impl ClientCore {
         self.appends.replay.parked.has(&Line::Topic(to.shard.topic()))
             || raises.any(|raise| {
                 let left = topics.place_as_of(to, Epoch(raise.epoch.0.saturating_sub(1)));
-                lanes[usize::from(self.view.layout.lane_of(left).0)].is_behind(raise.epoch)
+                self.view.layout.lanes_of(left).any(|lane| lanes[lane].is_behind(raise.epoch))
             })
     }
 
@@ -87,7 +87,7 @@ impl ClientCore {
     pub(super) fn can_queue_whole(&mut self, line: &Line, redo: &Redo) -> bool {
         let may_have_moved = |topic| {
             let raise = self.view.topics.get(&topic).and_then(|it| it.last_raise());
-            raise.is_some_and(|raise| self.own_lane_writers().iter().any(|it| it.is_behind(raise.epoch)))
+            raise.is_some_and(|raise| self.own_lane_writers().values().any(|it| it.is_behind(raise.epoch)))
         };
         let must_follow_others = !self.is_settled()
             && (self.appends.replay.parked.has(line)
@@ -98,7 +98,7 @@ impl ClientCore {
     /// The same for a named writer's append.
     pub(super) fn can_queue_numbered(&mut self, writer: WriterId, to: &[Destination]) -> bool {
         let is_ready = self.can_place(keyed_topics(to));
-        let mut lanes = self.appends.writers[&writer].lane_writers.iter();
+        let mut lanes = self.appends.writers[&writer].lane_writers.values();
         let must_follow_others = !self.is_settled()
             && (self.appends.replay.parked.has(&Line::Writer(writer))
                 || lanes.any(|it| it.batches.is_paused(&self.view)));
@@ -170,9 +170,9 @@ impl ClientCore {
         let mut has_paused_lanes = false;
         for (&id, writer) in &mut appends.writers {
             let is_answered = |it: &LaneWriter| it.batches.in_flight() == 0 && it.atomics.is_empty();
-            let may_resume = id == appends.own || writer.lane_writers.iter().all(is_answered);
+            let may_resume = id == appends.own || writer.lane_writers.values().all(is_answered);
             let mut batches = Vec::new();
-            for (lane_writer, lane) in writer.lane_writers.iter_mut().zip((0..).map(Lane)) {
+            for (lane, lane_writer) in writer.lane_writers.iter_mut() {
                 if lane_writer.batches.is_paused(view) {
                     if !may_resume || lane_writer.batches.in_flight() > 0 {
                         has_paused_lanes = true;
@@ -187,7 +187,7 @@ impl ClientCore {
         has_paused_lanes
     }
 
-    fn own_lane_writers(&self) -> &[LaneWriter] {
+    fn own_lane_writers(&self) -> &PerLane<LaneWriter> {
         &self.appends.writers[&self.appends.own].lane_writers
     }
 

@@ -6,8 +6,8 @@ use std::task::Waker;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Body, Epoch, Grants, Key, LARGEST_ENTRY_BYTES, Lane, Layout, Placing, Refusal, Sequence, Shard, Tagging,
-    Time, TopicId, Wire, WriterId, checksum64,
+    Body, Epoch, Grants, Key, LARGEST_ENTRY_BYTES, Lane, Placing, Refusal, Sequence, Shard, Tagging, Time,
+    TopicId, Wire, WriterId, checksum64,
 };
 
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
@@ -51,7 +51,7 @@ impl ClientCore {
         }
         let shard = self.view.topics.place(to[0]);
         self.check_entry(shard, data).ok()?;
-        let (appends, lane) = (&mut self.appends, self.view.layout.lane_of(shard));
+        let (appends, lane) = (&mut self.appends, self.view.layout.append_lane(shard));
         appends.budget.check(lane, Sequence::Batches).ok()?;
         let lane_writer = appends
             .lane_writer(appends.own, lane)
@@ -176,7 +176,7 @@ impl ClientCore {
     /// Closes the writer's batches. If it is named, each lane then counts its later ones apart, as placed by the present counts.
     pub(super) fn begin_era(&mut self, id: WriterId) {
         let writer = self.appends.writers.get_mut(&id).expect("it is open");
-        writer.lane_writers.iter_mut().for_each(|lane_writer| lane_writer.close_batch(&self.view.tuning));
+        writer.lane_writers.values_mut().for_each(|lane_writer| lane_writer.close_batch(&self.view.tuning));
         writer.numberer.era = self.view.topics.news.fence.max(writer.numberer.era);
     }
 
@@ -226,7 +226,7 @@ impl ClientCore {
         if to.len() > 1 {
             writer.numberer.add_multiple(number, pending.watch());
         }
-        let lane_writer = &mut writer.lane_writers[usize::from(lane.0)];
+        let lane_writer = &mut writer.lane_writers[lane];
         if shards.len() == 1 {
             lane_writer.edit_numbering(|batch| writer.numberer.add_batched(number, lane, batch));
         } else {
@@ -296,7 +296,7 @@ impl ClientCore {
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
         let shard = self.view.topics.place(to[0]);
-        let lane = self.view.layout.lane_of(shard);
+        let lane = self.view.layout.append_lane(shard);
         if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
             return Ok(self.refuse(sender, refusal));
         }
@@ -338,7 +338,7 @@ impl ClientCore {
         let (deleted, mistake) = (refusals.clone().find(may_be_later), refusals.find(|it| !may_be_later(it)));
         let excess = self.view.layout.check_atomic(&shards, &placing, data).err();
         let first_shards = || Destination::shards(to, |it| self.view.topics.place_as_of(it, Epoch(0)));
-        let widest = Layout { max_entry_bytes: LARGEST_ENTRY_BYTES, ..self.view.layout };
+        let widest = self.view.layout.with_max_entry_bytes(LARGEST_ENTRY_BYTES);
         let may_be_repeat =
             || key.is_some() && widest.check_atomic(&first_shards(), &Placing::default(), data).is_ok();
         if let Some(refusal) = excess.filter(|_| !may_be_repeat()).or(mistake) {
@@ -395,7 +395,7 @@ impl ClientCore {
     }
 
     fn first_lane(&self, to: &[Destination]) -> Lane {
-        to.first().map_or(Lane(0), |first| self.view.layout.lane_of(first.shard))
+        to.first().map_or(Lane(0), |first| self.view.layout.append_lane(first.shard))
     }
 
     fn placing_of(&self, to: &[Destination]) -> Placing {

@@ -99,8 +99,9 @@ impl CountEntries {
         for (row, (shard, place)) in self.wanted.iter().enumerate() {
             ctx.view.layout.check_entry(*shard, &[])?;
             for origin in self.only.map_or(0..ctx.view.origins, |only| only.0..only.0 + 1).map(Origin) {
-                let stream = Stream { lane: ctx.view.layout.of(origin).lane_of(*shard), origin };
-                groups.entry((stream, place[origin])).or_default().push(row);
+                for stream in ctx.view.layout.streams_of(*shard, origin) {
+                    groups.entry((stream, place[origin])).or_default().push(row);
+                }
             }
         }
         let questions = groups.iter().flat_map(|(&(stream, at), rows)| {

@@ -62,7 +62,7 @@ impl Operation for FindDeps {
             return Some(Err(outage.into()));
         }
         let (stamp, view) = (self.stamp, &ctx.view);
-        if stamp.lane() >= view.layout.epoch_lane() || view.has_pong && stamp.origin().0 >= view.origins {
+        if !view.layout.is_data_lane(stamp.lane()) || view.has_pong && stamp.origin().0 >= view.origins {
             return Some(Err(ReadError::UnknownStamp(stamp)));
         }
         let Some(cursor) = self.cursor else {

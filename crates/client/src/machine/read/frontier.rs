@@ -33,7 +33,7 @@ impl Frontier {
         if !is_down && !ctx.has_come(widen_at) {
             return Ok(false);
         }
-        (0..layout.lanes).map(Lane).try_fold(true, |all, lane| Ok(self.ask(ctx, lane, end)? && all))
+        layout.data_lanes().try_fold(true, |all, lane| Ok(self.ask(ctx, lane, end)? && all))
     }
 
     /// Returns whether the lane has answered.

@@ -171,10 +171,12 @@ fn within(shards: &[Shard], (first, last): (Shard, Shard)) -> &[Shard] {
     &from_first[..from_first.partition_point(|shard| *shard <= last)]
 }
 
-/// Groups ascending shards by lane.
+/// Lists ascending shards under each lane that has held them.
 fn select(layout: Layout, shards: impl Iterator<Item = Shard>) -> Vec<(Lane, Selection)> {
     let mut lanes = BTreeMap::<Lane, Vec<Shard>>::new();
-    shards.for_each(|shard| lanes.entry(layout.lane_of(shard)).or_default().push(shard));
+    for shard in shards {
+        layout.lanes_of(shard).for_each(|lane| lanes.entry(lane).or_default().push(shard));
+    }
     let selection = |lane, shards: Vec<Shard>| match layout.shards_of(lane).eq(shards.iter().copied()) {
         true => Selection::All,
         false => Selection::Only(shards),

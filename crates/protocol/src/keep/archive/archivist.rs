@@ -491,7 +491,8 @@ fn expired_everywhere(ctx: &NodeContext, log: &Log) -> Epoch {
     let trimmed = ctx.store.trim(ctx.local(log.lane)).through.closed;
     let mut default = OrderPlace::default();
     default[ctx.setup.origin] = Stamp::end_of(trimmed);
-    let topics = TopicHorizons::for_each_lane(ctx, &log.state, &default).and_then(|mut lanes| lanes.pop());
+    let topics =
+        TopicHorizons::for_each_lane(ctx, &log.state, &default).and_then(|lanes| lanes.into_values().next());
     topics.map_or(trimmed, |topics| trimmed.min(topics.lowest[ctx.setup.origin].epoch()))
 }
 
@@ -536,7 +537,7 @@ fn uploadable_epoch(ctx: &NodeContext, stream: Stream) -> Epoch {
 
 /// Whether enough follows this record for an object, so that it need not wait for `upload_after`.
 fn fills_an_object(ctx: &NodeContext, stream: Stream, covered: &StreamState) -> bool {
-    let streams = u64::from(ctx.setup.layout.lanes + 1) * ctx.setup.cluster.regions.len() as u64;
+    let streams = ctx.setup.layout.lane_count() as u64 * ctx.setup.cluster.regions.len() as u64;
     let enough = MAX_OBJECT_BYTES.min(ctx.store.room_bytes() / (WAITING_FRACTION * streams));
     let (waiting, mut bytes) = (covered.position.index + 1..=Index::MAX, 0);
     ctx.store.pieces(stream, waiting.clone()).any(|piece| {

@@ -46,6 +46,7 @@ use crate::state::{
 #[derive(Clone)]
 pub struct Backup {
     folder: RegionFolder,
+    layout: Layout,
     /// One for each lane.
     manifests: Vec<LaneManifest>,
     /// For each stream that has lost an object, the last record before that.
@@ -98,8 +99,9 @@ impl Backup {
     }
 
     fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Result<Self, (RegionFolder, Lane)>> {
-        let mut manifests = Vec::<LaneManifest>::new();
-        while manifests.first().is_none_or(|first| manifests.len() <= first.layout.lanes.into()) {
+        let (mut manifests, mut widest) = (Vec::new(), None::<Layout>);
+        // Each lane writes its manifests at its own pace, so every lane that any of them names is needed.
+        while widest.is_none_or(|layout| manifests.len() < layout.lane_count()) {
             let lane = Lane(manifests.len() as u16);
             let bytes = match read_manifest(bucket, folder, lane) {
                 // Another region's backup in the same bucket may be whole.
@@ -107,9 +109,14 @@ impl Backup {
                 result => result?,
             };
             let Some(bytes) = bytes else { return Ok(Err((folder, lane))) };
-            manifests.push(LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
+            let manifest = LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?;
+            if widest.is_none_or(|layout| layout.lane_count() < manifest.layout.lane_count()) {
+                widest = Some(manifest.layout);
+            }
+            manifests.push(manifest);
         }
-        Ok(Ok(Self { folder, manifests, intact_ends: BTreeMap::new(), accepts_loss: false }))
+        let layout = widest.expect("it has a lane");
+        Ok(Ok(Self { folder, layout, manifests, intact_ends: BTreeMap::new(), accepts_loss: false }))
     }
 
     pub fn folder(&self) -> RegionFolder {
@@ -121,7 +128,7 @@ impl Backup {
     }
 
     pub fn layout(&self) -> Layout {
-        self.manifests[0].layout
+        self.layout
     }
 
     /// The names of the cluster's regions, in their order.
@@ -310,7 +317,7 @@ impl Backup {
     /// `seed` must be random, and the same if the restore is run again.
     pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
         let cut = self.cut(bucket)?;
-        let rewound = rewind(bucket, self.folder, &mut self.manifests, &cut)?;
+        let rewound = rewind(bucket, self.folder, self.layout.epoch_lane(), &mut self.manifests, &cut)?;
         if !self.accepts_loss {
             let mut with_shards = self.streams().filter(|stream| stream.lane != self.layout().epoch_lane());
             if with_shards.any(|stream| self.trimmed(stream).newest_entry > cut[stream.origin]) {
@@ -479,8 +486,7 @@ impl Restore {
     /// A record to follow `before`, with what this one has inside the cut.
     fn cut_down(&self, record: &Record, before: &StreamState, left_out: &mut BTreeMap<Shard, u64>) -> Record {
         reached!("a restore wrote a record again without what lay beyond the cut");
-        let (stream, layout) =
-            (record.header().stream, self.backup.layout().of(record.header().stream.origin));
+        let (stream, layout) = (record.header().stream, self.backup.layout());
         let (cut, mut chunks) = (self.cut[stream.origin], ChunksBuilder::default());
         let StreamState { clock, closed, wall_ms, peak, .. } = *record.stream_state();
         let mut stream_state = StreamState { clock, closed, wall_ms, peak, ..*before };
@@ -839,6 +845,6 @@ fn is_counted(layout: Layout, shard: Shard, entry: &ChunkEntry) -> bool {
     let Some(shards) = entry.atomic.as_ref().map(|spread| &spread.shards) else {
         return !shard.is_reserved();
     };
-    let in_coordinator = shards.iter().find(|it| layout.lane_of(**it) == entry.stamp.lane());
+    let in_coordinator = shards.iter().find(|it| layout.lane_at(**it, entry.stamp) == entry.stamp.lane());
     in_coordinator.or(shards.first()) == Some(&shard)
 }

@@ -36,15 +36,17 @@ pub struct Rewound {
 pub(super) fn rewind(
     bucket: &dyn Bucket,
     folder: RegionFolder,
+    epoch_lane: Lane,
     manifests: &mut [LaneManifest],
     cut: &EpochVector,
 ) -> io::Result<Rewound> {
-    let (region, lanes) = manifests.split_last_mut().expect("the epoch lane is the last");
+    let mut lanes = BTreeMap::from_iter((0..).map(Lane).zip(manifests));
+    let region = lanes.remove(&epoch_lane).expect("a backup has every lane");
     let mut rewinder = Rewinder { bucket, folder, cut, rewound: Rewound::default() };
-    let steps = rewinder.steps_after_cut(region.layout.epoch_lane(), region)?;
+    let steps = rewinder.steps_after_cut(epoch_lane, region)?;
     let mut shortened = rewinder.rewind_region(region, steps);
     let is_whole = rewinder.rewound.lacking.is_empty();
-    for (lane, manifest) in (0..).map(Lane).zip(lanes) {
+    for (lane, manifest) in lanes {
         // Each lane writes its manifests at its own pace, so this one may have obeyed a change that the epoch lane's lacks.
         shortened.is_unknown = !is_whole || manifest.shortened_in > region.shortened_in;
         rewinder.rewind_lane(lane, manifest, &region.catalogue, &shortened)?;

@@ -24,7 +24,7 @@ impl SpotCheck {
     pub fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, name: &str, bytes: usize) {
         let turn = ctx.clocks.wall_ms / SURVEY_INTERVAL.as_millis() as u64;
         let is_due =
-            turn >= self.next_turn && turn % u64::from(ctx.setup.layout.lanes + 1) == u64::from(lane.0);
+            turn >= self.next_turn && turn % ctx.setup.layout.lane_count() as u64 == u64::from(lane.0);
         if is_due && self.running.is_none() && poll_scale(ctx) > 1 {
             self.running = Some(ctx.store.check_manifest(lane, name, self.is_second_copy));
             self.next_turn = turn + 1 + (bytes / BYTES_PER_TURN) as u64;

@@ -26,10 +26,14 @@ use crate::state::legacy::SUSPENSION_AGE_MS;
 use crate::state::{Ages, Change, GRACE_AGE_MS, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
-    /// One for each lane, or none if every topic may go as far as the region's horizon, `default`.
-    pub fn for_each_lane(ctx: &NodeContext, state: &LaneState, default: &OrderPlace) -> Option<Vec<Self>> {
-        let (mut lanes, mut lowest) =
-            (vec![Self::default(); ctx.setup.layout.lanes.into()], None::<OrderPlace>);
+    /// One for each data lane, or none if every topic may go as far as the region's horizon, `default`.
+    pub fn for_each_lane(
+        ctx: &NodeContext,
+        state: &LaneState,
+        default: &OrderPlace,
+    ) -> Option<BTreeMap<Lane, Self>> {
+        let (layout, mut lowest) = (ctx.setup.layout, None::<OrderPlace>);
+        let mut topics = BTreeMap::<Lane, Vec<_>>::new();
         let grace = grace_horizon(ctx, state);
         let is_grace_binding = !grace.covers(default);
         for (&topic, entry) in state.catalogue.topics.iter().filter(|(_, it)| !it.is_deleted()) {
@@ -46,14 +50,14 @@ impl TopicHorizons {
             };
             let place = if has_grace(entry) { place.lowest(&grace) } else { place };
             lowest = Some(lowest.map_or(place, |lowest| lowest.lowest(&place)));
-            let shards = (0..entry.definition.shards.min(ctx.setup.layout.lanes.into()))
-                .map(|number| topic.shard(number));
-            for lane in shards.flat_map(|shard| lanes_of(ctx, shard)).collect::<BTreeSet<_>>() {
-                lanes[usize::from(lane.0)].topics.push((topic, place));
+            let lanes = |origin| layout.of(origin).lanes_of_topic(topic, entry.definition.shards);
+            for lane in ctx.setup.cluster.origins().flat_map(lanes).collect::<BTreeSet<_>>() {
+                topics.entry(lane).or_default().push((topic, place));
             }
         }
         let lowest = lowest?;
-        Some(lanes.into_iter().map(|lane| Self { lowest, ..lane }).collect())
+        let horizons = |lane| (lane, Self { lowest, topics: topics.remove(&lane).unwrap_or_default() });
+        Some(layout.data_lanes().map(horizons).collect())
     }
 
     /// Raises the lane's cutoffs to these horizons, and the others' to `default`, as far as is `shipped`.
@@ -164,7 +168,7 @@ pub(crate) fn trim_shards(
         let [held, erased] = [held, erased].map(|some| {
             let shards =
                 some.into_iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
-            shards.filter(|(shard, _)| ctx.setup.layout.of(origin).lane_of(*shard) == lane)
+            shards.filter(|(shard, _)| ctx.setup.layout.of(origin).has_held(lane, *shard))
         });
         raise_shards(ctx, builder, origin, erased);
         hide_shards(ctx, builder, origin, held);
@@ -236,11 +240,6 @@ pub(crate) fn missed_of(state: &LaneState, stream: Stream, selection: &Selection
     }))
 }
 
-/// The lanes that have some origin's entries of the shard.
-fn lanes_of(ctx: &NodeContext, shard: Shard) -> impl Iterator<Item = Lane> {
-    ctx.setup.cluster.origins().map(move |origin| ctx.setup.layout.of(origin).lane_of(shard))
-}
-
 /// The shards must be those of one stream. That may be of a region which only the client has heard of yet.
 fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
     let mut shards: Vec<_> = wanted.iter().flat_map(|it| it.shards.iter().copied()).collect();
@@ -248,7 +247,7 @@ fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(
     // One may be both erased and held.
     shards.dedup();
     shards.iter().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
-    let is_on_lane = |origin| shards.iter().all(|shard| layout.of(origin).lane_of(*shard) == lane);
+    let is_on_lane = |origin| shards.iter().all(|shard| layout.of(origin).has_held(lane, *shard));
     let is_sound = (0..MAX_ORIGINS as u8).map(Origin).any(is_on_lane) && Selection::Only(shards).fits(layout);
     if is_sound { Ok(()) } else { Err(Refusal::Malformed) }
 }

@@ -37,7 +37,7 @@ impl DeletedSweep {
         for origin in ctx.setup.cluster.origins() {
             let totals = &builder.state.totals;
             let newest = |shard| totals.of(origin, shard).newest.max(totals.through(origin).uncounted);
-            let own = shards.iter().filter(|shard| ctx.setup.layout.of(origin).lane_of(**shard) == lane);
+            let own = shards.iter().filter(|shard| ctx.setup.layout.of(origin).has_held(lane, **shard));
             let cutoffs = Vec::from_iter(own.map(|shard| (*shard, newest(*shard).min(end[origin]))));
             raise_shards(ctx, builder, origin, cutoffs.into_iter());
         }

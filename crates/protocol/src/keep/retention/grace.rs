@@ -41,7 +41,7 @@ impl GraceClock {
     pub fn tick(&mut self, now: Time, layout: Layout, step: Duration, spacing: Duration) -> Option<Duration> {
         let is_open =
             |lane| self.open_lanes.get(&lane).is_some_and(|at| now - *at < 2 * RETENTION_RESEND_INTERVAL);
-        if (0..layout.lanes).map(Lane).all(is_open) {
+        if layout.data_lanes().all(is_open) {
             self.unlogged += step;
         }
         (self.unlogged >= spacing).then(|| std::mem::take(&mut self.unlogged))

@@ -448,7 +448,7 @@ impl Trimmer {
     }
 
     pub fn handle_usage(&mut self, ctx: &NodeContext, lane: Lane, mut usage: Usage) {
-        if self.lane == ctx.setup.layout.epoch_lane() && lane <= self.lane {
+        if self.lane == ctx.setup.layout.epoch_lane() && ctx.setup.layout.has_lane(lane) {
             self.grace_clock.handle_report(ctx.now, lane, usage.takes_appends);
             self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
@@ -504,11 +504,10 @@ impl Trimmer {
         };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
-        let mut topics = TopicHorizons::for_each_lane(ctx, &log.state, &region_horizon(ctx, &age, &size))
-            .map(Vec::into_iter);
-        for lane in (0..ctx.setup.layout.lanes).map(Lane) {
+        let mut topics = TopicHorizons::for_each_lane(ctx, &log.state, &region_horizon(ctx, &age, &size));
+        for lane in ctx.setup.layout.data_lanes() {
             let (asked, closed) = self.usages.get(&lane).map(|it| (it.sent, it.closed)).unwrap_or_default();
-            let mut horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
+            let mut horizons = horizons(asked, topics.as_mut().and_then(|it| it.remove(&lane)));
             // T9: an open epoch can still gain an entry, which may be stored under another policy.
             horizons.shipped[ctx.setup.origin] = shipped[ctx.setup.origin].min(closed);
             ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(horizons)));

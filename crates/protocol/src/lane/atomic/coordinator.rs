@@ -139,7 +139,7 @@ impl Coordinator {
     }
 
     pub fn suspects_any(&self, layout: Layout, shards: &[Shard]) -> bool {
-        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.lane_of(*shard)))
+        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.append_lane(*shard)))
     }
 
     fn suspects(&self, lane: Lane) -> bool {
@@ -164,7 +164,7 @@ impl Coordinator {
         let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.setup.layout));
         let here = builder.stream.lane;
         let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
-        let lanes = shards.iter().map(|shard| ctx.setup.layout.lane_of(*shard));
+        let lanes = shards.iter().map(|shard| ctx.setup.layout.append_lane(*shard));
         let mut reservations: SmallVec<_> =
             lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
         reservations.sort_unstable();
@@ -374,7 +374,7 @@ impl Coordinator {
         let is_whole = CommitHeader::of(shards, data).is_none();
         let is_in_place = !is_participant
             && is_whole
-            && shards.iter().any(|shard| ctx.setup.layout.lane_of(*shard) == here);
+            && shards.iter().any(|shard| ctx.setup.layout.lane_at(*shard, stamp) == here);
         let logged = builder.agreements.decide(attempt, &decision, is_in_place);
         let unfinished = self.carry_out(ctx.now, builder, attempt, decision, logged);
         unfinished.reply_tos.push(pending.reply_to());
@@ -396,16 +396,19 @@ impl Coordinator {
         receipt: Receipt,
     ) {
         let reply_to = pending.reply_to();
-        let attempt =
-            if let Receipt::Stamped(stamp) = receipt { self.attempts_by_stamp.get(&stamp) } else { None };
+        let stamp = if let Receipt::Stamped(stamp) = receipt { Some(stamp) } else { None };
+        let attempt = stamp.and_then(|stamp| self.attempts_by_stamp.get(&stamp));
         match attempt.and_then(|attempt| self.unfinished.get_mut(attempt)).map(|it| &mut it.reply_tos) {
             Some(reply_tos) => {
                 reply_tos.truncate(MAX_WAITING_RETRIES - 1);
                 reply_tos.insert(0, reply_to);
             }
             None => {
-                let shards = parts(pending).0.iter().filter(|_| matches!(receipt, Receipt::Stamped(_)));
-                let parts = anchors(ctx, builder, shards.map(|shard| ctx.setup.layout.lane_of(*shard)));
+                let lanes = parts(pending)
+                    .0
+                    .iter()
+                    .filter_map(|shard| Some(ctx.setup.layout.lane_at(*shard, stamp?)));
+                let parts = anchors(ctx, builder, lanes);
                 builder.on_commit(reply_to.on_commit_with_parts(receipt, parts))
             }
         }
@@ -541,7 +544,7 @@ impl Undecided {
 
     fn propose_to(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
         let shards = parts(&self.pending).0.iter().copied();
-        let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
+        let shards = shards.filter(|shard| layout.append_lane(*shard) == lane).collect();
         let tagging = self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
         assert!(
             tagging.is_none() || self.next_to_lock(layout) == Some(lane),

@@ -86,7 +86,7 @@ impl Head {
     /// region has one of its shards. Otherwise its client is told to retry.
     fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
         let append = &pending.append;
-        let forged = is_stamp_unknown || append.floor().lane() > ctx.setup.layout.epoch_lane();
+        let forged = is_stamp_unknown || !ctx.setup.layout.has_lane(append.floor().lane());
         if forged
             && self.unknown_stamp(ctx.now, append) == Some(append.floor())
             && matches!(pending.lookup(&self.builder), DedupStatus::New | DedupStatus::KeyReused(_))
@@ -253,7 +253,7 @@ impl Head {
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
                     layout.check_entry(shard, data)?;
-                    require(layout.lane_of(shard) == self.lane)?;
+                    require(layout.append_lane(shard) == self.lane)?;
                     require(run.is_none_or(|run| run.shard == shard))?;
                     // The node may have checked the token's grants against the first entry alone.
                     require(count == 0 || !shard.holds_snapshots())?;

@@ -19,7 +19,7 @@ use crate::state::SharedWith;
 pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let (layout, lane) = (ctx.setup.layout, builder.stream.lane);
     let (clock, watermark) = (builder.clock.newest(), builder.watermark());
-    let others = || layout.all_lanes().filter(|it| ![lane, layout.epoch_lane()].contains(it));
+    let others = || layout.data_lanes().filter(|it| *it != lane);
     let reports = Vec::from_iter(others().flat_map(|other| reports(ctx, other, lane)));
 
     let (mut shards, mut stamps) = (BTreeSet::<Shard>::new(), Vec::new());
@@ -32,7 +32,7 @@ pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
     stamps.extend(reports.iter().map(|it| it.decided).filter(|stamp| *stamp > clock));
     if reports.iter().any(|it| it.forgotten > watermark) || !others().all(|other| has_told(ctx, other, lane))
     {
-        let of_topics = builder.state.shard_counts.shards().filter(|shard| layout.lane_of(*shard) == lane);
+        let of_topics = builder.state.shard_counts.shards().filter(|shard| layout.has_held(lane, *shard));
         shards.extend(layout.shards_of(lane).chain(of_topics));
         let holdings = layout.all_lanes().flat_map(|lane| RangeMap::holdings(ctx, ctx.local(lane)));
         let ranges = holdings.flat_map(|(_, it)| &it.ranges).filter(|(_, state)| state.is_verified());

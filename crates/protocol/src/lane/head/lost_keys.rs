@@ -48,7 +48,7 @@ pub(super) fn unless_lost(
     log_overrules(ctx, builder);
     // Keys of a raised topic had other shards once, and the lane does not know which count placed the entry.
     let may_have_held = |lane: Lane| {
-        placing.keys.is_some() || shards.iter().any(|shard| ctx.setup.layout.lane_of(*shard) == lane)
+        placing.keys.is_some() || shards.iter().any(|shard| ctx.setup.layout.lane_at(*shard, stamp) == lane)
     };
     let mut overrules = builder.state.keys.overrules.iter();
     if overrules.any(|(lane, it)| stamp <= it.through && may_have_held(*lane)) {

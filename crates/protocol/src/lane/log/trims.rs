@@ -80,7 +80,7 @@ pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archi
 /// T9: for an epoch lane that may have lost a change of policy.
 /// K6: it may also have lost raises and deletions, which the other lanes remember.
 pub(crate) fn doubt_catalogue(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    let lanes = (0..ctx.setup.layout.lanes).map(Lane).collect();
+    let lanes = ctx.setup.layout.data_lanes().collect();
     builder.change(ctx, Change::Catalogue(Box::new(CatalogueChange::UnheardLanes(lanes))));
     tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
     builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(true))));

@@ -398,7 +398,8 @@ impl Subscription {
         let Read { stream, seek, is_tailing, .. } = self.read;
         let stream_bytes = match &self.read.selection {
             Selection::Only(shards) if self.pace.sent_bytes() < MAX_GUESSED_BYTES => {
-                let lane_shards = u64::from(ctx.setup.layout.shards / u32::from(ctx.setup.layout.lanes));
+                let lane_shards =
+                    u64::from(ctx.setup.layout.shards) / ctx.setup.layout.data_lane_count() as u64;
                 MAX_TAIL_BYTES * (lane_shards / shards.len().max(1) as u64).max(1)
             }
             _ => MAX_TAIL_BYTES,

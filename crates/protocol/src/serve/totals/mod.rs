@@ -30,7 +30,7 @@ pub(crate) struct Counter {
 impl Counter {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         for origin in Vec::from_iter(ctx.remote_origins()) {
-            for stream in (0..ctx.setup.layout.lanes).map(|lane| Stream { lane: Lane(lane), origin }) {
+            for stream in ctx.setup.layout.data_lanes().map(|lane| Stream { lane, origin }) {
                 let Some((head, _)) = replicas[usize::from(stream.lane.0)].head() else {
                     self.talliers.remove(&stream);
                     continue;
@@ -76,7 +76,7 @@ impl Counter {
         shards: &[Shard],
         at: CountAt,
     ) -> Response {
-        let is_in_lane = |shard: &Shard| ctx.setup.layout.of(stream.origin).lane_of(*shard) == stream.lane;
+        let is_in_lane = |shard: &Shard| ctx.setup.layout.of(stream.origin).has_held(stream.lane, *shard);
         if shards.len() > MAX_COUNTED_SHARDS || !shards.iter().all(is_in_lane) {
             return Response::Refused { id, refusal: Refusal::Malformed };
         }
@@ -130,7 +130,7 @@ impl Counter {
         at: Stamp,
     ) -> Option<u64> {
         // With a stagger, another lane has this origin's entries of the shard.
-        if ctx.setup.layout.of(stream.origin).lane_of(shard) != stream.lane {
+        if !ctx.setup.layout.of(stream.origin).has_held(stream.lane, shard) {
             return None;
         }
         let counting = self

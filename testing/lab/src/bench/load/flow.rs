@@ -36,7 +36,7 @@ pub enum Tempo {
 
 impl Flow {
     pub fn new(chooser: Chooser, tempo: Tempo, role: Role, layout: Layout) -> Self {
-        let backlogs = (0..layout.lanes).map(|_| Default::default()).collect();
+        let backlogs = (0..layout.founding_lanes()).map(|_| Default::default()).collect();
         Self { chooser, tempo, role, next: Choice::default(), is_next_chosen: false, backlogs, overdue: 0 }
     }
 
@@ -108,7 +108,7 @@ impl Flow {
             return None;
         }
         let kind = usize::from(self.next.is_atomic());
-        let mut lanes = self.next.shards.iter().map(|shard| layout.lane_of(*shard));
+        let mut lanes = self.next.shards.iter().map(|shard| layout.append_lane(*shard));
         lanes.find(|lane| self.backlogs[usize::from(lane.0)][kind].len() > 0)
     }
 

@@ -67,7 +67,7 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
         appends_per_s: peak_rate,
         atomic_share: if load.conditional { 1.0 } else { load.atomic_share },
         clients,
-        lanes: usize::from(run.cluster.layout().lanes),
+        lanes: run.cluster.layout().data_lane_count(),
         nodes,
     };
     let least_threads = load.threads.map_or(if load.flat_out { FLAT_OUT_THREADS } else { 1 }, shared_out);

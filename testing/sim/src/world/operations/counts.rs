@@ -31,8 +31,9 @@ impl World {
     }
 
     pub(super) fn true_count(&self, shard: Shard, origin: Origin, through: Stamp) -> u64 {
-        let stream = Stream { lane: self.cluster.layout().of(origin).lane_of(shard), origin };
-        let chunks = self.checks.commits.records(stream).iter().flat_map(|record| record.chunks());
+        let streams = self.cluster.layout().streams_of(shard, origin);
+        let chunks =
+            streams.flat_map(|stream| self.checks.commits.records(stream)).flat_map(|record| record.chunks());
         let entries = chunks.filter(|chunk| chunk.shard == shard).flat_map(|chunk| chunk.entries()).flatten();
         entries.filter(|entry| entry.stamp <= through).count() as u64
     }
