@@ -27,7 +27,7 @@ MISTAKES = [
     ("cluster.connect().writer('careless').append(-1, shard, 'data')", ValueError, "rise from 1"),
     ("session.read([])", sennit.ReadError, "at least one shard"),
     ("session.read(400)", sennit.ReadError, "there is no shard 400"),
-    ("session.read(shard, start='newest')", ValueError, "'oldest', 'end', an undamaged bookmark"),
+    ("session.read(shard, start='newest')", ValueError, "'oldest', 'remains', 'end', an undamaged bookmark"),
     ("session.read(shard, start=session.context)", ValueError, "bookmark"),
     ("session.read(shard, start=session.read(0).bookmark)", sennit.ReadError, "other shards"),
     ("session.read(shard).batch(timeout=float('nan'))", ValueError, "timeout"),
