@@ -14,7 +14,7 @@ from adapters import TIMEOUT_S, Python
 from security import https, new_token
 
 # The newest and the oldest protocol version that the hand-made request is good for.
-VERSIONS = 6, 6
+VERSIONS = 8, 8
 
 
 def varints(*numbers):

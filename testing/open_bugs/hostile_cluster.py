@@ -76,7 +76,7 @@ class Dev:
 
 # The encoding of crates/wire.
 
-VERSION, PONG = 7, 1
+VERSION, PONG = 8, 1
 
 
 def v(*numbers):

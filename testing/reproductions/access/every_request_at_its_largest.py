@@ -26,7 +26,7 @@ class NativePort:
         self.input, file = self.socket.makefile("rb"), tomllib.loads(cluster.file.read_text())
         callee = next(it["id"] for it in file["regions"][0]["nodes"] if it["name"] == node)
         layout = numbers(file["shards"], file["lanes"], file["max_entry_bytes"], file.get("stagger", 0), 0)
-        self.socket.sendall(self.encode(numbers(7, 7, int(file["id"], 16)) + layout + numbers(callee, 0, 1) + sized(token.encode()), token))
+        self.socket.sendall(self.encode(numbers(8, 8, int(file["id"], 16)) + layout + numbers(callee, 0, 1) + sized(token.encode()), token))
         if self.receive()[0] != 0:
             raise ConnectionError("the node turned the client away")
 
