@@ -322,6 +322,8 @@ Older entries use earlier words:
 | 520 | [The last audit of 0.5.0](520-the-last-audit-of-0.5.0.md) | A review |
 | 635 | [CI runs its steps side by side](635-ci-runs-its-steps-side-by-side.md) | In use |
 | 640 | [Mending the benchmark](640-mending-the-benchmark.md) | In use |
+| 645 | [Repair leaves `ship`](645-repair-leaves-ship.md) | In use |
+| 646 | [One interface for the layout](646-one-interface-for-the-layout.md) | In use |
 
 ## Baselines
 

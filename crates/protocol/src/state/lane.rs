@@ -209,7 +209,7 @@ pub(crate) enum Change {
     InterruptWriters,
     #[wire(tag = 101, since = 7)]
     RaisedTopic(TopicId, Box<RaisedTopic>),
-    /// Only release 0.6.0 logged it.
+    /// It is read from stored logs, and no longer written.
     #[wire(tag = 139, since = 7)]
     OverrulePlace(Box<OverrulePlace>),
     /// Any name may have an owner that the epoch lane has not heard of.

@@ -14,7 +14,7 @@ pub(crate) struct SharedEntries {
     shards: BTreeMap<Shard, Stamp>,
     /// The other lanes that decided them.
     coordinators: BTreeMap<Lane, Stamp>,
-    /// Any shard may have had one up to this stamp. None until a head of format 8 has opened the lane.
+    /// Any shard may have had one up to this stamp. None until a head that keeps this table has opened the lane.
     forgotten: Option<Stamp>,
 }
 
