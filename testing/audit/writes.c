@@ -88,6 +88,21 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     RETURN_NOTED(real(fd, bytes, length, offset), WRITE, inode_of[fd], offset, bytes, result);
 }
 
+ssize_t pwritev(int fd, const struct iovec *parts, int count, off_t offset) {
+    REAL(pwritev);
+    if (!inode_of[fd]) return real(fd, parts, count, offset);
+    pthread_mutex_lock(&lock);
+    ssize_t result = real(fd, parts, count, offset);
+    int error = errno;
+    for (ssize_t noted = 0; noted < result; parts++) {
+        size_t rest = result - noted, length = parts->iov_len < rest ? parts->iov_len : rest;
+        if (length) note(WRITE, inode_of[fd], offset + noted, parts->iov_base, length);
+        noted += length;
+    }
+    pthread_mutex_unlock(&lock);
+    return errno = error, result;
+}
+
 int ftruncate64(int fd, off64_t length) {
     REAL(ftruncate64);
     if (!inode_of[fd]) return real(fd, length);
