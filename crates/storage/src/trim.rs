@@ -72,15 +72,17 @@ impl Trim {
         self.blanket = self.blanket.max(change.blanket);
     }
 
-    /// Notes that `shard` lost entries up to `stamp`, or up to the trim's clock if that is lower.
+    /// Notes that `shard` lost entries up to `stamp`, which may be that of an entry beyond the trim.
+    ///
+    /// The trim's clock is no bound for that. It may be ahead of entries that must be kept, which `oldest` would then skip.
     pub(crate) fn account_for(&mut self, shard: Shard, stamp: Stamp) {
         if shard != Shard::ADMISSIONS {
-            self.newest.raise(shard, stamp.min(self.through.clock));
+            self.newest.raise(shard, stamp.min(self.through.entry_ceiling()));
         }
     }
 
     pub(crate) fn cover_all_shards(&mut self) {
-        self.blanket = self.through.clock;
+        self.blanket = self.through.entry_ceiling();
     }
 }
 
@@ -104,6 +106,27 @@ impl TrimsFile {
                 found.1.extend(change);
                 trims.push(found);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::Epoch;
+
+    use super::*;
+
+    /// BUG-4145.
+    #[test]
+    fn a_trim_claims_no_entry_beyond_the_last_epoch_that_had_one() {
+        let (clock, newest_entry) = (Stamp::start_of(Epoch(95)).plus(7), Epoch(94));
+        let trim =
+            Trim { through: StreamState { clock, newest_entry, ..Default::default() }, ..Trim::default() };
+        let (mut indexed, mut unexamined) = (trim.clone(), trim);
+        indexed.account_for(Shard(4), Stamp::start_of(Epoch(96)));
+        unexamined.cover_all_shards();
+        for trim in [indexed, unexamined] {
+            assert_eq!(trim.newest_dropped(&Selection::All), Stamp::end_of(newest_entry));
         }
     }
 }

@@ -557,7 +557,7 @@ impl ArchiveReader {
         let epoch = limit.stamp.epoch();
         let admits_more =
             |stream_state: &StreamState| limit.deps.is_some_and(|deps| !deps.covers(&stream_state.deps));
-        let is_due = |end: &StreamState| end.clock.min(Stamp::end_of(end.newest_entry)) <= limit.stamp;
+        let is_due = |end: &StreamState| end.entry_ceiling() <= limit.stamp;
         let is_within = |end: &StreamState| is_due(end) && end.closed < epoch && !admits_more(end);
         for _ in 0..MAX_OBJECTS_AT_ONCE {
             let from = trim.index() + 1;

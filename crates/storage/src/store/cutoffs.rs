@@ -151,7 +151,7 @@ impl Store {
         for (stream, piece) in self.catalog.pieces_in(segment.id.number) {
             let (default, end) = (self.cutoffs(stream).default, piece.bound.stream_state());
             has_expired |= end.clock <= default;
-            has_young |= end.clock.min(Stamp::end_of(end.newest_entry)) > default
+            has_young |= end.entry_ceiling() > default
                 && end.newest_entry.0 > 0
                 && stream.lane != self.identity.layout.epoch_lane();
         }

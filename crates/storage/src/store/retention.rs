@@ -210,7 +210,7 @@ impl Store {
         for piece in log.extent_map.overlapping(range.clone()).take(MAX_PIECES) {
             let (span, bound) = (self.catalog.span(piece, &range), piece.bound.stream_state());
             if (piece.first > next && piece.first - 1 > limit.gaps_through)
-                || bound.clock.min(Stamp::end_of(bound.newest_entry)) > limit.stamp
+                || bound.entry_ceiling() > limit.stamp
                 || !span.ends_before(self.writer.durable_place)
             {
                 break;

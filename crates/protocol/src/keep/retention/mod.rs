@@ -301,7 +301,7 @@ impl Trimmer {
         shipped: &EpochVector,
     ) {
         // T9: the scan was asked for earlier, perhaps by another head or under another policy.
-        let (StreamState { clock, newest_entry, deps, .. }, limit) = (
+        let (StreamState { newest_entry, deps, .. }, limit) = (
             trim.through,
             self.trim_limit(ctx, origin, shipped[origin], self.policy.in_force(ctx, shipped).as_ref()),
         );
@@ -312,7 +312,7 @@ impl Trimmer {
             && ctx.known.ranges.is_sought(stream, trim.index())
             && newest_entry == before.newest_entry
             && newest_entry <= before.closed;
-        if (clock.min(Stamp::end_of(newest_entry)) > limit.0 && !is_empty)
+        if (trim.through.entry_ceiling() > limit.0 && !is_empty)
             || limit.1.is_some_and(|it| !it.covers(&deps))
         {
             return;
