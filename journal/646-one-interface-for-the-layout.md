@@ -15,7 +15,7 @@ The count is private, and `lane_of` is gone, so every caller had to say what it 
 |---|---|
 | Every lane, or those with shards | `all_lanes`, `data_lanes`, `lane_count`, `data_lane_count` |
 | Does this number name one? | `has_lane`, `is_data_lane` |
-| The lane that takes appends now | `append_lane(shard)` |
+| The lane that takes appends now | `lane_of(shard)` |
 | The lane of one entry | `lane_at(shard, stamp)`. The stamp gives both the origin and the epoch. |
 | Every lane that has held a shard | `lanes_of`, `streams_of`, `lanes_of_topic`, `has_held`, `shards_of` |
 | What was fixed at the founding | `founding_lane`, `founding_lanes`, `has_same_founding`, `home` |
@@ -43,7 +43,7 @@ Paths omit `crates/` and `src/`. This list is from reading.
 
 | Who holds a layout | What is needed |
 |---|---|
-| The server, in `ctx.setup` | Added lanes can come from the cluster file at start. Splits arrive later, so `append_lane`, `lane_at` and `lanes_of` need a value that changes. |
+| The server, in `ctx.setup` | Added lanes can come from the cluster file at start. Splits arrive later, so `lane_of`, `lane_at` and `lanes_of` need a value that changes. |
 | The store, in the `Identity` that it is opened with | The caller must pass the added lanes. `storage/recovery.rs` discards the state of a lane that `has_lane` denies, now with a warning. **A node that starts with an older cluster file must be refused before that.** |
 | A backup | `keep/archive/restore.rs` reads every lane that any manifest names, and keeps the widest layout. Manifests must name added lanes, and `node/restore/mod.rs` must copy them to the new cluster file. |
 | The client's `View` | It must learn from `Routes`. Until then `has_lane` calls a child's stamp forged (`machine/follow.rs`, `verify.rs`, `read/deps.rs`), or drops its signed position (`follow.rs`, `append/conditions.rs`). Wait for a node's word, as for an unknown origin. |

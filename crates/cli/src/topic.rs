@@ -93,7 +93,7 @@ impl Topic {
             Self::Describe { name, key, json } => {
                 let (topic, layout) =
                     (client.topic(&name).await?, client.cluster().layout().of(client.origin()));
-                let lanes: Vec<_> = topic.shards().map(|shard| layout.append_lane(shard)).collect();
+                let lanes: Vec<_> = topic.shards().map(|shard| layout.lane_of(shard)).collect();
                 let location = key.map(|key| topic.locate(key.as_bytes()));
                 let key_shard = location.as_ref().map(|it| client.shard_name(it.here));
                 let key_shards = location

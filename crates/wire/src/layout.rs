@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Which lanes there are | [`Layout::all_lanes`], or [`Layout::data_lanes`] for those with shards |
 //! | Whether a number names one | [`Layout::has_lane`] or [`Layout::is_data_lane`], and never a comparison |
-//! | Where a new entry goes | [`Layout::append_lane`] |
+//! | Where a new entry goes | [`Layout::lane_of`] |
 //! | Where the entry with some stamp is | [`Layout::lane_at`] |
 //! | Where any of a shard's entries may be | [`Layout::lanes_of`], [`Layout::streams_of`] or [`Layout::has_held`] |
 //!
@@ -115,7 +115,7 @@ impl Layout {
 
     /// The lane that takes this origin's appends to the shard now.
     #[inline]
-    pub fn append_lane(&self, shard: Shard) -> Lane {
+    pub fn lane_of(&self, shard: Shard) -> Lane {
         self.founding_lane(shard)
     }
 
@@ -184,9 +184,9 @@ impl Layout {
         match (key, tagging.and_then(|tagging| tagging.lanes(*self).max())) {
             (Some(key), _) => self.home(key.hash.0),
             (None, Some(highest)) => highest,
-            (None, None) => self.append_lane(
-                ascending[(writer.key % ascending.len().min(MAX_ATOMIC_SHARDS) as u64) as usize],
-            ),
+            (None, None) => {
+                self.lane_of(ascending[(writer.key % ascending.len().min(MAX_ATOMIC_SHARDS) as u64) as usize])
+            }
         }
     }
 
@@ -248,7 +248,7 @@ mod tests {
             assert_eq!(BTreeSet::from(streams.map(|stream| stream.lane)).len(), streams.len());
             for Stream { lane: theirs, origin } in streams {
                 assert!(layout.of(origin).shards_of(theirs).eq(here.shards_of(lane)));
-                assert!(here.shards_of(lane).all(|shard| layout.of(origin).append_lane(shard) == theirs));
+                assert!(here.shards_of(lane).all(|shard| layout.of(origin).lane_of(shard) == theirs));
             }
         }
     }
@@ -273,7 +273,7 @@ mod tests {
             for shard in (0..10).map(Shard).chain((0..9).map(|number| topic.shard(number))) {
                 let lanes = Vec::from_iter(theirs.lanes_of(shard));
                 assert_eq!(lanes.first(), Some(&theirs.founding_lane(shard)));
-                assert_eq!(lanes.last(), Some(&theirs.append_lane(shard)));
+                assert_eq!(lanes.last(), Some(&theirs.lane_of(shard)));
                 assert!(lanes.contains(&layout.lane_at(shard, stamp)));
                 assert!(layout.streams_of(shard, origin).map(|it| it.lane).eq(lanes.iter().copied()));
                 assert!(layout.all_lanes().all(|lane| theirs.has_held(lane, shard) == lanes.contains(&lane)));

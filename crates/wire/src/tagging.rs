@@ -51,12 +51,12 @@ impl Tagging {
 
     /// The lanes that hold a tag or a guard, with repeats.
     pub fn lanes(&self, layout: Layout) -> impl Iterator<Item = Lane> {
-        self.shards().map(move |shard| layout.append_lane(shard))
+        self.shards().map(move |shard| layout.lane_of(shard))
     }
 
     /// The part that concerns one lane, if any does.
     pub fn in_lane(&self, layout: Layout, lane: Lane) -> Option<Box<Self>> {
-        let is_here = |tag: &Tag| layout.append_lane(tag.shard) == lane;
+        let is_here = |tag: &Tag| layout.lane_of(tag.shard) == lane;
         let tags: Vec<_> = self.tags.iter().copied().filter(is_here).collect();
         let guards: Vec<_> = self.guards.iter().copied().filter(|guard| is_here(&guard.tag)).collect();
         (tags.len() + guards.len() > 0).then(|| Box::new(Self { tags, guards }))

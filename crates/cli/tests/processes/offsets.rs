@@ -39,7 +39,7 @@ async fn a_producers_runs_keep_their_offsets_through_a_failover_a_repeat_and_a_t
     let receipt = east.append_run(run(0)).await.unwrap();
     assert_eq!(east.offset_of_run(&receipt).await, Ok(Some(2)));
 
-    let lane = rig.client(EAST).cluster().layout().of(EAST).append_lane(shard);
+    let lane = rig.client(EAST).cluster().layout().of(EAST).lane_of(shard);
     rig.kill(&rig.view(EAST).await.replicas(lane)[0]);
     let other = Client::connect(rig.options(EAST)).await.unwrap().session();
     assert!(other.client().barrier().await.unwrap() >= receipt.first.unwrap().plus(99));
@@ -234,7 +234,7 @@ async fn offsets_that_were_given_among_faults_are_the_places_in_the_last_replay(
         }
     };
     let faults = async {
-        for lane in [rig.client(EAST).cluster().layout().of(EAST).append_lane(shards[0]), EPOCH_LANE] {
+        for lane in [rig.client(EAST).cluster().layout().of(EAST).lane_of(shards[0]), EPOCH_LANE] {
             progress().await;
             let head = &rig.until_whole(EAST).await.replicas(lane)[0];
             rig.apply(Fault::Pause { node: head.clone() });

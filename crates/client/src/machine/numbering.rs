@@ -11,7 +11,7 @@ pub(crate) fn offset_scope<'a>(
     sets: &[ShardSet],
     topics: impl IntoIterator<Item = &'a Topic>,
 ) -> OffsetScope {
-    let lane = if let [ShardSet::One(shard)] = sets { Some(layout.append_lane(*shard)) } else { None };
+    let lane = if let [ShardSet::One(shard)] = sets { Some(layout.lane_of(*shard)) } else { None };
     let mut scope = OffsetScope { lane, ..OffsetScope::default() };
     for topic in topics {
         scope.incarnations += u64::from(topic.incarnation());

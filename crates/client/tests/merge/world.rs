@@ -184,9 +184,9 @@ impl World {
 
     fn propose(&mut self, origin: Origin, shards: Shards) {
         let (layout, mut slots) = (self.layout, Vec::new());
-        for stream in self.streams(origin).filter(|stream| stream.lane != layout.append_lane(shards[0])) {
+        for stream in self.streams(origin).filter(|stream| stream.lane != layout.lane_of(shards[0])) {
             let slot = self.next_stamp(stream, Stamp::ZERO);
-            let here = shards.iter().filter(|shard| layout.append_lane(**shard) == stream.lane);
+            let here = shards.iter().filter(|shard| layout.lane_of(**shard) == stream.lane);
             let open_reservations: Vec<OpenReservation> =
                 here.map(|shard| OpenReservation { stamp: slot, shard: *shard }).collect();
             if !open_reservations.is_empty() {
@@ -200,7 +200,7 @@ impl World {
 
     fn commit_atomic(&mut self, stream: Stream, shards: &Shards, stamp: Option<Stamp>, slot: Stamp) {
         let mut runs = ChunksBuilder::default();
-        for shard in shards.iter().filter(|shard| self.layout.append_lane(**shard) == stream.lane) {
+        for shard in shards.iter().filter(|shard| self.layout.lane_of(**shard) == stream.lane) {
             let spread =
                 (shards.len() > 1).then(|| AtomicHeader { shards: shards.clone(), reservation: slot });
             stamp.inspect(|stamp| runs.add(*shard, *stamp, spread, data_of(*stamp)));
@@ -217,7 +217,7 @@ impl World {
             let (lane, slot) = slots.pop().unwrap();
             self.commit_atomic(Stream { lane, origin: *origin }, shards, stamp, slot);
         } else {
-            let coordinator = Stream { lane: self.layout.append_lane(shards[0]), origin: *origin };
+            let coordinator = Stream { lane: self.layout.lane_of(shards[0]), origin: *origin };
             let highest = slots.iter().map(|(_, slot)| *slot).max().unwrap_or_default();
             let stamp = (self.random.u8(..4) > 0).then(|| self.next_stamp(coordinator, highest));
             self.commit_atomic(coordinator, shards, stamp, Stamp::ZERO);

@@ -31,7 +31,7 @@ async fn entries_that_are_kept_before_erased_ones_are_numbered_after_those() {
     let end = east.bookmark_at([shard], 15).await.unwrap().lowest_place();
     let cutoffs =
         vec![SharedCutoff { shards: vec![shard], place: before.lowest_place().lowest(&end), is_held: false }];
-    let lane = fixture.cluster.layout().of(far.origin()).append_lane(shard);
+    let lane = fixture.cluster.layout().of(far.origin()).lane_of(shard);
     let mut raw = Raw::client(&fixture, None).await.unwrap();
     raw.send(&Request::Trim { id: 1, lane, cutoffs, seen: Vec::new() }).await;
     assert!(!matches!(raw.answer().await.unwrap(), Response::Refused { .. } | Response::Retry { .. }));

@@ -248,7 +248,7 @@ async fn a_page_of_all_numbered_shards_holds_nothing_of_a_topic() {
     let fixture = fixture.started();
     let client = fixture.client("east", &fixture.admin).await;
     let (topic, layout) = (client.create_topic("payroll", 64).await.unwrap(), client.cluster().layout());
-    let neighbour = topic.shards().find(|shard| layout.append_lane(*shard) == Lane(0)).unwrap();
+    let neighbour = topic.shards().find(|shard| layout.lane_of(*shard) == Lane(0)).unwrap();
     // They share a batch, and so a record.
     let session = client.session();
     let appends = [session.submit(0, "open").await, session.submit(neighbour, "secret").await];
@@ -322,7 +322,7 @@ async fn only_a_token_that_may_trim_a_snapshots_topic_may_append_to_it() {
     let topic = admin.create_topic_with("_snapshot.state", SNAPSHOT_SHARDS, Retain::Forever).await.unwrap();
     let layout = admin.cluster().layout();
     // It can share a batch with shard 0.
-    let shard = topic.shards().find(|it| layout.append_lane(*it) == Lane(0)).unwrap();
+    let shard = topic.shards().find(|it| layout.lane_of(*it) == Lane(0)).unwrap();
     admin.session().append(0, "the lane is up").await.unwrap();
     let in_batch = |shards: &[Shard]| {
         let mut batch = Vec::new();

@@ -100,8 +100,8 @@ impl Monitor {
         let replicas = |lane: Lane| Some(&picture.routes().get(usize::from(lane.0))?.replicas);
         let id = match target {
             Target::Named(name) => return Some(name.clone()),
-            Target::Head(shard) => *replicas(layout.append_lane(*shard))?.first()?,
-            Target::Follower(shard) => *replicas(layout.append_lane(*shard))?.last()?,
+            Target::Head(shard) => *replicas(layout.lane_of(*shard))?.first()?,
+            Target::Follower(shard) => *replicas(layout.lane_of(*shard))?.last()?,
             Target::EpochHead => *replicas(layout.epoch_lane())?.first()?,
             Target::ControllerLeader => picture.leader()?,
         };

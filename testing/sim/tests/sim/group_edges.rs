@@ -609,8 +609,8 @@ fn a_result_is_whole_whenever_its_region_crashes_during_the_commit() {
             member
         });
         let layout = process.client().cluster().layout();
-        let log_lane = layout.append_lane(TopicId::of("_group.billing").unwrap().shard(0));
-        let shard = (0..).map(Shard).find(|it| layout.append_lane(*it) != log_lane).unwrap();
+        let log_lane = layout.lane_of(TopicId::of("_group.billing").unwrap().shard(0));
+        let shard = (0..).map(Shard).find(|it| layout.lane_of(*it) != log_lane).unwrap();
         world.spawn(&process, async move { _ = member.commit_with([shard], "result").await });
         world.run_for(Duration::from_micros(micros));
         world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));

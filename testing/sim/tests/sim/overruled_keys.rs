@@ -140,7 +140,7 @@ fn nor_is_it_after_a_raise() {
     let account = run(&mut world, async move |client| {
         let topic = client.create_topic("ledger", 4).await.unwrap();
         let lane = |name: &String, count| {
-            layout.append_lane(topic.id().shard_for(name.as_bytes(), topic.key_hash(), count))
+            layout.lane_of(topic.id().shard_for(name.as_bytes(), topic.key_hash(), count))
         };
         let mut names = (0..).map(|number: u32| number.to_string());
         let account = names.find(|it| lane(it, 4) == KEYS_LANE && lane(it, 8) != KEYS_LANE).unwrap();

@@ -65,8 +65,8 @@ fn a_lost_append_to_two_keys_is_not_called_committed_after_a_raise() {
     let mut world = World::healthy(Shape::of(&[3], 3, 3));
     let topic = run(&mut world, async |client| client.create_topic("payments", 1).await.unwrap());
     let layout = world.cluster().layout();
-    let lost = layout.append_lane(topic.id().shard(0));
-    let stock = Vec::from_iter((0..3u32).filter(|shard| layout.append_lane((*shard).into()) != lost));
+    let lost = layout.lane_of(topic.id().shard(0));
+    let stock = Vec::from_iter((0..3u32).filter(|shard| layout.lane_of((*shard).into()) != lost));
     world.drop_messages(move |it| matches!(it.request(), Some(Request::Append(it)) if it.lane == lost));
     run(&mut world, async move |client| {
         let (topic, writer) =

@@ -57,7 +57,7 @@ fn retain_bytes_does_not_pass_an_atomic_entry_that_has_yet_to_be_stored() {
         let (session, filler) = (world.new_session(EAST), world.new_session(EAST));
         create(&mut world, session, "other", other);
         let ledger = create(&mut world, session, "ledger", Retain::Default);
-        let lane = world.shape().cluster.layout().append_lane(ledger.known_shards().next().unwrap());
+        let lane = world.shape().cluster.layout().lane_of(ledger.known_shards().next().unwrap());
         world.drop_messages(move |it| match it.to_head() {
             Some((to, HeadMessage::ClockUpdate { steps, .. })) if to == lane => steps
                 .iter()
@@ -122,7 +122,7 @@ fn hold_a_reservation_across_a_change(
     let (name, ledger) = (0..)
         .map(|number| format!("ledger-{number}"))
         .map(|name| (name.clone(), create(&mut world, filler, &name, Retain::Default)))
-        .find(|(_, topic)| layout.append_lane(topic.known_shards().next().unwrap()) == Lane(0))
+        .find(|(_, topic)| layout.lane_of(topic.known_shards().next().unwrap()) == Lane(0))
         .unwrap();
     world.run_for(SECOND);
     world.drop_messages(move |it| match it.to_head() {

@@ -494,7 +494,7 @@ fn a_named_writer_that_dies_in_raises_appends_each_number_once() {
 #[test]
 fn no_key_moves_until_every_lane_refuses_the_old_count() {
     let mut shop = Shop::open(0);
-    let lane = shop.world.cluster().layout().append_lane(shop.topic.locate(key(0)).here);
+    let lane = shop.world.cluster().layout().lane_of(shop.topic.locate(key(0)).here);
     shop.world.drop_messages(
         move |it| matches!(it.to_head(), Some((to, HeadMessage::ClockUpdate { .. })) if to == lane),
     );
@@ -516,7 +516,7 @@ fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
     let bookmark = shop.run(EAST, async |client, topic| {
         client.session().read([topic.key(key(0))], Start::Beginning, Until::End).await.unwrap().bookmark()
     });
-    let lane = shop.world.cluster().layout().append_lane(shop.topic.locate(key(0)).here);
+    let lane = shop.world.cluster().layout().lane_of(shop.topic.locate(key(0)).here);
     shop.world.drop_messages(
         move |it| matches!(it.to_head(), Some((to, HeadMessage::ClockUpdate { .. })) if to == lane),
     );
@@ -877,7 +877,7 @@ fn an_entry_that_waits_for_a_raise_holds_back_no_other_topics() {
 fn a_key_that_has_moved_stays_behind_its_entry_on_a_silent_lane() {
     let mut shop = Shop::open(0);
     let old_lanes = shop.run(EAST, async |client, topic| {
-        Vec::from_iter(topic.shards().map(|shard| client.cluster().layout().of(EAST).append_lane(shard)))
+        Vec::from_iter(topic.shards().map(|shard| client.cluster().layout().of(EAST).lane_of(shard)))
     });
     shop.world.drop_messages(
         move |it| matches!(it.request(), Some(Request::Append(it)) if old_lanes.contains(&it.lane)),

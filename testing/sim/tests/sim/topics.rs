@@ -57,7 +57,7 @@ fn a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet() {
     let session = process.client().session();
     let (last, stamps) = world.block_on(&process, async move {
         let topic = session.client().create_topic("busy", 64).await.unwrap();
-        let lane_of = |shard| session.client().cluster().layout().append_lane(shard);
+        let lane_of = |shard| session.client().cluster().layout().lane_of(shard);
         let neighbour =
             (0..64).map(|it| topic.id().shard(it)).find(|it| lane_of(*it) == lane_of(0u32.into())).unwrap();
         let mut stamps = Vec::new();

@@ -136,9 +136,9 @@ impl BufferBudget {
 
 /// The lanes that an atomic append waits for, each once. A key's lane may hold none of the shards.
 fn lanes_of(layout: Layout, coordinator: Lane, shards: &[Shard]) -> impl Iterator<Item = Lane> {
-    let lanes = shards.iter().map(move |shard| layout.append_lane(*shard));
+    let lanes = shards.iter().map(move |shard| layout.lane_of(*shard));
     let is_new = move |(place, lane): &(usize, Lane)| {
-        shards[..*place].iter().all(|earlier| layout.append_lane(*earlier) != *lane)
+        shards[..*place].iter().all(|earlier| layout.lane_of(*earlier) != *lane)
     };
     let is_apart = lanes.clone().all(|lane| lane != coordinator);
     lanes.enumerate().filter(is_new).map(|(_, lane)| lane).chain(is_apart.then_some(coordinator))

@@ -292,7 +292,7 @@ impl ClientCore {
         } else if let Err(refusal) = self.check_entry(header.shard, &[]) {
             return Ok(PendingRun::failed(header, refusal));
         }
-        let (lane, body) = (self.view.layout.append_lane(header.shard), Body::Run(header, encoded.clone()));
+        let (lane, body) = (self.view.layout.lane_of(header.shard), Body::Run(header, encoded.clone()));
         let redo = match (unless_repeat, placed_by) {
             (Some(refusal), _) => Redo::Never(refusal),
             (_, None) if spread != 0 => Redo::Loosely(KeySpread { shard: header.shard, spread }),

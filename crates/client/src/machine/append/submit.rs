@@ -51,7 +51,7 @@ impl ClientCore {
         }
         let shard = self.view.topics.place(to[0]);
         self.check_entry(shard, data).ok()?;
-        let (appends, lane) = (&mut self.appends, self.view.layout.append_lane(shard));
+        let (appends, lane) = (&mut self.appends, self.view.layout.lane_of(shard));
         appends.budget.check(lane, Sequence::Batches).ok()?;
         let lane_writer = appends
             .lane_writer(appends.own, lane)
@@ -296,7 +296,7 @@ impl ClientCore {
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
         let shard = self.view.topics.place(to[0]);
-        let lane = self.view.layout.append_lane(shard);
+        let lane = self.view.layout.lane_of(shard);
         if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
             return Ok(self.refuse(sender, refusal));
         }
@@ -395,7 +395,7 @@ impl ClientCore {
     }
 
     fn first_lane(&self, to: &[Destination]) -> Lane {
-        to.first().map_or(Lane(0), |first| self.view.layout.append_lane(first.shard))
+        to.first().map_or(Lane(0), |first| self.view.layout.lane_of(first.shard))
     }
 
     fn placing_of(&self, to: &[Destination]) -> Placing {

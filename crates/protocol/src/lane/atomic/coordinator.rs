@@ -139,7 +139,7 @@ impl Coordinator {
     }
 
     pub fn suspects_any(&self, layout: Layout, shards: &[Shard]) -> bool {
-        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.append_lane(*shard)))
+        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.lane_of(*shard)))
     }
 
     fn suspects(&self, lane: Lane) -> bool {
@@ -164,7 +164,7 @@ impl Coordinator {
         let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.setup.layout));
         let here = builder.stream.lane;
         let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
-        let lanes = shards.iter().map(|shard| ctx.setup.layout.append_lane(*shard));
+        let lanes = shards.iter().map(|shard| ctx.setup.layout.lane_of(*shard));
         let mut reservations: SmallVec<_> =
             lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
         reservations.sort_unstable();
@@ -544,7 +544,7 @@ impl Undecided {
 
     fn propose_to(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
         let shards = parts(&self.pending).0.iter().copied();
-        let shards = shards.filter(|shard| layout.append_lane(*shard) == lane).collect();
+        let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
         let tagging = self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
         assert!(
             tagging.is_none() || self.next_to_lock(layout) == Some(lane),

@@ -253,7 +253,7 @@ impl Head {
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
                     layout.check_entry(shard, data)?;
-                    require(layout.append_lane(shard) == self.lane)?;
+                    require(layout.lane_of(shard) == self.lane)?;
                     require(run.is_none_or(|run| run.shard == shard))?;
                     // The node may have checked the token's grants against the first entry alone.
                     require(count == 0 || !shard.holds_snapshots())?;

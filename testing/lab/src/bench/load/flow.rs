@@ -108,7 +108,7 @@ impl Flow {
             return None;
         }
         let kind = usize::from(self.next.is_atomic());
-        let mut lanes = self.next.shards.iter().map(|shard| layout.append_lane(*shard));
+        let mut lanes = self.next.shards.iter().map(|shard| layout.lane_of(*shard));
         lanes.find(|lane| self.backlogs[usize::from(lane.0)][kind].len() > 0)
     }
 
