@@ -9,7 +9,7 @@ Callers assumed otherwise in three ways. They counted (`0..lanes`, `lanes + 1`),
 
 ## The design
 
-The count is private, and `lane_of` is gone, so every caller had to say what it means.
+The count is private, and `lane_of` was taken away until every caller had said what it means. It keeps its name, which the manual shows, for the lane that takes appends now.
 
 | The caller means | It asks |
 |---|---|

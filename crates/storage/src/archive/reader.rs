@@ -9,7 +9,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
+use sennit_wire::{Index, Record, Seek, Stream, StreamState};
 
 use super::partial::{PartialAnswer, is_partial};
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};

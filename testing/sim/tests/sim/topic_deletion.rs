@@ -65,7 +65,8 @@ fn a_deletion_in_a_split_takes_both_sides_entries_and_frees_the_name_at_the_heal
         run(&mut world, process, async move |client| {
             let found = client.topic("orders").await.unwrap();
             assert_eq!((found.id(), read(&client, &found, Start::Beginning).await), (id, Ok("nnn".into())));
-            assert_eq!(client.session().end_offset([&found]).await, Ok(3));
+            let base = client.session().base_offset([&found]).await.unwrap();
+            assert_eq!(client.session().end_offset([&found]).await, Ok(base + 3));
             assert_is_refused(&client, &topic).await;
         });
         // A client that has looked nothing up sees what the lanes have left.
