@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit::{Metadata, Retain, Start, Until};
+use sennit::{Metadata, Retain, Until};
 use sennit_protocol::messages::HeadMessage;
 use sennit_wire::{AdminCommand, Lane, Origin, RegionSettings, ShardSet, Stream};
 
@@ -247,7 +247,7 @@ impl PolicyChanges {
     /// What is left. Nothing is being appended, so retention does not overtake the reader.
     fn read(&mut self, region: Origin, set: ShardSet) -> Vec<AppendId> {
         let session = self.world.new_session(region);
-        let start = (Start::Remains, Some(sennit_checker::Start::Oldest));
+        let start = (self.world.all_that_is_left(region), Some(sennit_checker::Start::Oldest));
         let reader = self.world.read_sets(session, vec![set], start, Until::End);
         self.world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
         assert_eq!(self.world.reading(reader).ending, Some(Ok(())));

@@ -318,7 +318,8 @@ impl Lifetime<'_> {
     fn survey(&mut self, region: Origin) -> Survey {
         let mut errors = Vec::new();
         while errors.len() < SURVEY_TRIES {
-            match self.call(region, async |task| Survey::take(&task.session, task.random).await) {
+            let start = self.world.all_that_is_left(region);
+            match self.call(region, async |task| Survey::take(&task.session, start, task.random).await) {
                 Ok(survey) => return survey,
                 Err(error) => errors.push(error.to_string()),
             }

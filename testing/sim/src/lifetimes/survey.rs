@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 
 use fastrand::Rng;
-use sennit::{Entry, Offsets, ReadError, Session, Topic};
+use sennit::{Entry, Offsets, ReadError, Session, Start, Topic};
 use sennit_wire::Origin;
 
 use super::model::{Definition, Model};
@@ -26,10 +26,11 @@ struct Contents {
 }
 
 impl Survey {
-    pub async fn take(session: &Session, mut random: Rng) -> Result<Self, Box<dyn Error>> {
+    pub async fn take(session: &Session, start: Start, mut random: Rng) -> Result<Self, Box<dyn Error>> {
         let mut topics = BTreeMap::new();
         for topic in session.client().topics().await?.into_iter().filter(|it| !it.name().starts_with('_')) {
-            let ((entries, _), mut samples) = (read(session, &topic, usize::MAX).await?, BTreeMap::new());
+            let ((entries, _), mut samples) =
+                (read(session, &topic, start.clone(), usize::MAX).await?, BTreeMap::new());
             for place in random.choice(0..entries.len()).into_iter().flat_map(|any| [0, any]) {
                 let offset = match session.offset_of([&topic], entries[place].stamp).await {
                     Err(ReadError::Trimmed { .. }) => None,

@@ -113,7 +113,8 @@ impl Task {
 
     async fn trim(&mut self, name: &'static str) -> Option<()> {
         let topic = self.look_up(name).await?;
-        let (entries, bookmark) = read(&self.session, &topic, self.random.usize(1..30)).await.ok()?;
+        let (entries, bookmark) =
+            read(&self.session, &topic, Start::Remains, self.random.usize(1..30)).await.ok()?;
         entries.iter().for_each(|entry| self.model.borrow_mut().learn_stamp(note_of(entry), entry.stamp));
         // Another region's bookmark can keep an entry that comes before trimmed ones here, which puts a hold on those.
         let own = (Vec::from_iter(entries.iter().map(note_of)), bookmark);
@@ -210,13 +211,14 @@ pub async fn bill(session: &Session, until: Until) -> Result<(), GroupError> {
     write_invoices(session, &client.topic(INVOICES).await?, &client.topic(ORDERS).await?, until).await
 }
 
-/// The oldest entries that are left, holes and all, and the place after them.
+/// The first entries from the start, and the place after them.
 pub async fn read(
     session: &Session,
     topic: &Topic,
+    start: Start,
     most: usize,
 ) -> Result<(Vec<Entry>, Bookmark), ReadError> {
-    let (mut reader, mut entries) = (session.read([topic], Start::Remains, Until::End).await?, Vec::new());
+    let (mut reader, mut entries) = (session.read([topic], start, Until::End).await?, Vec::new());
     while entries.len() < most
         && let Some(entry) = reader.next().await
     {

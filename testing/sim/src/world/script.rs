@@ -83,11 +83,21 @@ impl World {
         self.keyed_result(append).expect("it has an answer")
     }
 
+    /// Only a region that was added or restored can have holes.
+    pub(crate) fn may_have_holes(&self, region: Origin) -> bool {
+        self.is_restored || region.0 >= self.first_regions
+    }
+
+    /// The start that must give all of the region's entries. It is `Oldest` wherever that may not fail.
+    pub(crate) fn all_that_is_left(&self, region: Origin) -> Start {
+        if self.may_have_holes(region) { Start::Remains } else { Start::Oldest }
+    }
+
     /// What a new client of the region reads from the oldest entry to the end.
     #[track_caller]
     pub fn replay(&mut self, region: Origin, shards: &[u32]) -> Vec<AppendId> {
         let session = self.new_session(region);
-        let reader = self.read(session, shards, Start::Remains, Until::End);
+        let reader = self.read(session, shards, self.all_that_is_left(region), Until::End);
         self.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
         assert_eq!(self.reading(reader).ending, Some(Ok(())));
         self.reading(reader).delivered.clone()

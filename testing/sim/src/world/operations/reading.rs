@@ -262,9 +262,7 @@ impl World {
                 self.checks.kept.judge_told_trimmed(self.now, self.home_of(*session), ids, bookmark.as_ref());
                 Ending::Trimmed
             }
-            Err(ReadError::Holes { .. })
-                if self.is_restored || self.home_of(self.reading(id).session).0 >= self.first_regions =>
-            {
+            Err(ReadError::Holes { .. }) if self.may_have_holes(self.home_of(self.reading(id).session)) => {
                 Ending::Trimmed
             }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,
