@@ -79,7 +79,8 @@ impl Client {
                 Ok(())
             };
             match read.await {
-                Ok(()) | Err(ReadError::Trimmed { .. }) => {}
+                // A gap may be permanent. The entries before it are a sample too.
+                Ok(()) | Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) => {}
                 Err(error) => return Err(error),
             }
         }
