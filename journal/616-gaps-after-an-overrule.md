@@ -33,4 +33,4 @@ One stamp stands for a whole record, so a shard can be marked for an entry that 
 
 ## What is left
 
-If a lane cannot say, a topic that the overruled lane has never heard of gets no gap. A loss by `admin exclude` of a lane's only intact disk is no overrule, and leaves none either.
+If a lane cannot say, the epoch lane lists the topics ([BUG-4150](bug-4150-an-overrule-marked-only-known-topics.md)). One that both have lost gets no gap. A loss by `admin exclude` of a lane's only intact disk is no overrule, and leaves none either.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, Layout, Shard, Stamp, Wire};
+use sennit_wire::{Lane, Layout, Shard, Stamp, TopicId, Wire};
 
 /// Beyond this many shards, the older half is forgotten.
 const MAX_SHARDS: usize = 4096;
@@ -32,6 +32,8 @@ pub(crate) struct SharedWith {
     pub shards: Vec<(Shard, Stamp)>,
     pub decided: Stamp,
     pub forgotten: Stamp,
+    /// From the epoch lane: each topic's count of shards, since the overruled lane may have lost all word of a topic.
+    pub topics: Vec<(TopicId, u32)>,
 }
 
 /// What an overruled lane has found itself to lack.
@@ -69,6 +71,7 @@ impl SharedEntries {
             shards: shards.filter(|(shard, _)| layout.has_held(lane, *shard)).collect(),
             decided: self.coordinators.get(&lane).copied().unwrap_or_default(),
             forgotten: self.forgotten.unwrap_or(clock),
+            topics: Vec::new(),
         }
     }
 }

@@ -5,7 +5,8 @@
 //! inventories. That lane's first record has a [gap](sennit_wire::Gap) on each shard whose entry is beyond its log. Being in the
 //! log, the gap reaches other regions, the bucket and restores.
 //!
-//! A lane that cannot say is taken to have shared an entry with every shard. See journal/616.
+//! A lane that cannot say is taken to have shared an entry with every shard. The epoch lane lists the topics, since the
+//! overruled one may have lost all word of them. See journal/616.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,17 @@ use sennit_wire::{Lane, Shard, Stamp};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::RecordBuilder;
 use crate::state::SharedWith;
+
+/// Whether an overruled lane can tell which shards to mark. Until then it stays shut, since no later gap would reach
+/// a reader that had passed the place.
+pub(crate) fn can_mark_lost_copies(ctx: &NodeContext, lane: Lane) -> bool {
+    let layout = ctx.setup.layout;
+    let has_told_all =
+        |other| has_told(ctx, other, lane) && reports(ctx, other, lane).all(|it| it.forgotten == Stamp::ZERO);
+    lane == layout.epoch_lane()
+        || has_told(ctx, layout.epoch_lane(), lane)
+        || layout.data_lanes().filter(|it| *it != lane).all(has_told_all)
+}
 
 /// Marks the shards that may lack an entry, in the first record of an overruled lane.
 pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
@@ -32,8 +44,7 @@ pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
     stamps.extend(reports.iter().map(|it| it.decided).filter(|stamp| *stamp > clock));
     if reports.iter().any(|it| it.forgotten > watermark) || !others().all(|other| has_told(ctx, other, lane))
     {
-        let of_topics = builder.state.shard_counts.shards().filter(|shard| layout.has_held(lane, *shard));
-        shards.extend(layout.shards_of(lane).chain(of_topics));
+        shards.extend(all_shards(ctx, builder));
         let holdings = layout.all_lanes().flat_map(|lane| RangeMap::holdings(ctx, ctx.local(lane)));
         let ranges = holdings.flat_map(|(_, it)| &it.ranges).filter(|(_, state)| state.is_verified());
         stamps.push(ranges.map(|(range, _)| range.end.clock).fold(clock, Stamp::max));
@@ -42,6 +53,15 @@ pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
         tracing::warn!(%lane, shards = shards.len(), "the lane may have lost its copies of atomic entries");
         builder.mark_lost_copies(ctx, shards.into_iter().collect(), through);
     }
+}
+
+/// The lane's numbered shards, and those of each topic that it or the epoch lane knows of.
+fn all_shards(ctx: &NodeContext, builder: &RecordBuilder) -> impl Iterator<Item = Shard> {
+    let (layout, lane) = (ctx.setup.layout, builder.stream.lane);
+    let topics = reports(ctx, layout.epoch_lane(), lane).flat_map(|it| &it.topics);
+    let listed = topics.flat_map(|&(topic, count)| (0..count).map(move |number| topic.shard(number)));
+    let of_topics = listed.chain(builder.state.shard_counts.shards());
+    layout.shards_of(lane).chain(of_topics.filter(move |shard| layout.has_held(lane, *shard)))
 }
 
 fn reports(ctx: &NodeContext, other: Lane, lane: Lane) -> impl Iterator<Item = &SharedWith> {
@@ -55,6 +75,7 @@ fn has_told(ctx: &NodeContext, other: Lane, lane: Lane) -> bool {
         let is_live = RangeMap::live(ctx).any(|(live, _)| live == node);
         let mut own = holdings().filter(|(holder, _)| *holder == node);
         ctx.map.excluded.contains_key(&node)
+            || ctx.map.is_forgotten(node)
             || (is_live && own.all(|(_, it)| it.has_diverged || it.shared.contains_key(&lane)))
     };
     holdings().any(|(_, it)| it.is_growing() && it.shared.contains_key(&lane))

@@ -33,6 +33,7 @@ use sennit_wire::{
 use self::append::{BlockedOn, WaitQueue};
 use self::key_clock::KeyClock;
 pub(crate) use self::lending::{CommittedRun, Opening};
+pub(crate) use self::lost_copies::can_mark_lost_copies;
 use self::pipeline::Pipeline;
 use self::read_index::ReadIndex;
 use self::topics::ShardQuery;

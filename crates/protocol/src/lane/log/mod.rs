@@ -127,7 +127,9 @@ impl Log {
                 }
             }
             let last = ctx.store.tail(self.lane).next_back().map_or(ctx.tip(self.lane), Record::stream_state);
-            (lane, shared.with(ctx.setup.layout, lane, last.clock))
+            let living = self.state.catalogue.topics.iter().filter(|(_, it)| !it.is_deleted());
+            let topics = living.map(|(id, it)| (*id, it.definition.shards)).collect();
+            (lane, SharedWith { topics, ..shared.with(ctx.setup.layout, lane, last.clock) })
         };
         overruled.map(report).collect()
     }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit_wire::{Generation, NodeId, Position, Time};
 
 use crate::context::NodeContext;
-use crate::lane::head::Head;
+use crate::lane::head::{Head, can_mark_lost_copies};
 use crate::lane::log::Log;
 use crate::messages::{LogStatus, ReplicationMessage};
 use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
@@ -96,7 +96,7 @@ impl Recovery {
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && ctx.now - self.began >= OVERRULE_DELAY;
         let is_complete = self.is_complete(&ctx.map, mine.last);
-        if is_complete || (overruled && mine.last == best) {
+        if is_complete || (overruled && mine.last == best && can_mark_lost_copies(ctx, log.lane)) {
             let is_fork = mine.last.generation.controller_epoch()
                 != self.placement.generation().controller_epoch()
                 || self.placement.overruled
