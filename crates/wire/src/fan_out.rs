@@ -101,6 +101,41 @@ impl<K: Copy + Ord> FanOut<K> {
         let keys = self.of_shard.get(&shard).into_iter().flatten().copied();
         keys.filter(move |key| !self.wants_with_all(*key, shard))
     }
+
+    /// Deals chunks that lie end to end to [those who name their shards](Self::of_shard). Each gets its chunks in order,
+    /// and neighbours as one stretch. So a reader of a whole lane gets a record as one slice, and sorts it once.
+    pub fn deal(
+        &self,
+        chunks: impl Iterator<Item = (Shard, Range<usize>)>,
+        mut give: impl FnMut(K, Stretch),
+    ) {
+        if !self.names_shards() {
+            return;
+        }
+        // The stretches that end with the last chunk, and with this one. Both ascend by key.
+        let (mut open, mut next) = (SmallVec::<[(K, Stretch); 4]>::new(), SmallVec::new());
+        for (shard, range) in chunks {
+            let mut earlier = open.drain(..).peekable();
+            for key in self.of_shard(shard) {
+                while let Some((passed, stretch)) = earlier.next_if(|(it, _)| *it < key) {
+                    give(passed, stretch);
+                }
+                let before = earlier.next_if(|(it, _)| *it == key);
+                let (start, chunks) = before.map_or((range.start, 0), |(_, it)| (it.range.start, it.chunks));
+                next.push((key, Stretch { range: start..range.end, chunks: chunks + 1 }));
+            }
+            earlier.for_each(|(key, stretch)| give(key, stretch));
+            std::mem::swap(&mut open, &mut next);
+        }
+        open.into_iter().for_each(|(key, stretch)| give(key, stretch));
+    }
+}
+
+/// Some neighbouring chunks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub range: Range<usize>,
+    pub chunks: usize,
 }
 
 /// Gathers chunks into a page's fragments.
@@ -145,5 +180,39 @@ impl Fragments {
         self.end_joined();
         self.bytes = 0;
         std::mem::take(&mut self.whole)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_is_dealt_just_the_chunks_that_it_names_in_the_fewest_stretches() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            let (mut fan_out, mut end) = (FanOut::default(), 100);
+            for key in 0..8 {
+                let shards = (0..20).filter(|_| random.usize(..7) < key).map(Shard);
+                fan_out.add(key, &Selection::Only(shards.collect()));
+            }
+            fan_out.add(random.usize(..16), &Selection::All);
+            let chunks = Vec::from_iter((0..random.usize(..30)).map(|_| {
+                let start = end;
+                end += random.usize(1..10);
+                (Shard(random.u64(..20)), start..end)
+            }));
+            let mut dealt = vec![Vec::new(); 16];
+            fan_out.deal(chunks.iter().cloned(), |key, stretch| dealt[key].push(stretch));
+            for (key, dealt) in dealt.into_iter().enumerate() {
+                let is_named = |chunk: &(Shard, _)| fan_out.of_shard(chunk.0).any(|it| it == key);
+                let runs = chunks.split(|chunk| !is_named(chunk)).filter(|run| !run.is_empty());
+                let expected = runs.map(|run| Stretch {
+                    range: run[0].1.start..run[run.len() - 1].1.end,
+                    chunks: run.len(),
+                });
+                assert_eq!(dealt, Vec::from_iter(expected));
+            }
+        }
     }
 }

@@ -328,13 +328,14 @@ impl Subscriptions {
         for fragment in std::mem::take(&mut part.fragments) {
             // A cursor leaves out what it did not ask for.
             feed.wanted.of_all().iter().for_each(|call| give(*call, &fragment, 0..fragment.len()));
-            let mut start = 0;
-            for chunk in chunks(&fragment).take_while(|_| feed.wanted.names_shards()) {
-                let chunk = chunk?;
-                let range = start..start + chunk.bytes.len();
-                feed.wanted.of_shard(chunk.shard).for_each(|call| give(call, &fragment, range.clone()));
-                start = range.end;
-            }
+            let (mut end, mut checked) = (0, Ok(()));
+            let whole = chunks(&fragment).map_while(|chunk| chunk.map_err(|fault| checked = Err(fault)).ok());
+            let ranges = whole.map(|chunk| {
+                end += chunk.bytes.len();
+                (chunk.shard, end - chunk.bytes.len()..end)
+            });
+            feed.wanted.deal(ranges, |call, stretch| give(call, &fragment, stretch.range));
+            checked?;
         }
         feed.latest = part;
         feed.unconfirmed = feed.unconfirmed.filter(|serial| *serial > applied);
