@@ -8,6 +8,9 @@
 const POLYNOMIAL: u32 = 0x82f6_3b78;
 const ONE: u32 = 1 << 31;
 
+/// x to this power is 1. So a shift by `n` bytes is undone by one of `PERIOD - n`.
+const PERIOD: usize = (1 << 31) - 1;
+
 /// What a polynomial's lowest byte becomes when it is multiplied by x^8.
 static OVERFLOWS: [u32; 256] = {
     let (mut table, mut step) = ([0; 256], 0);
@@ -57,6 +60,13 @@ pub(crate) fn join(first_sum: u32, second_sum: u32, second_bytes: usize) -> u32 
 /// The checksum of whatever had `sum`, followed by `bytes`.
 pub(crate) fn extend(sum: u32, bytes: &[u8]) -> u32 {
     join(sum, checksum(bytes), bytes.len())
+}
+
+/// The checksum of the middle of a whole, which is not read. The whole is under 2 GiB.
+pub(crate) fn without_ends(whole_sum: u32, before: &[u8], middle_bytes: usize, after: &[u8]) -> u32 {
+    let shifted = whole_sum ^ checksum(after);
+    let through_middle = if after.is_empty() { shifted } else { join(shifted, 0, PERIOD - after.len()) };
+    join(checksum(before), through_middle, middle_bytes)
 }
 
 /// A carry-less product from ordinary ones: with only every fourth bit of each factor, carries stay between those bits.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::{Selection, Shard};
+use crate::{Fragment, Record, Selection, Shard};
 
 /// Smaller chunks are copied into one fragment. Framing would copy them anyway, and each fragment costs both ends.
 const JOIN_BELOW_BYTES: usize = 2048;
@@ -140,43 +140,61 @@ pub struct Stretch {
 
 /// Gathers chunks into a page's fragments.
 #[derive(Default)]
-pub struct Fragments {
-    whole: Vec<Bytes>,
+pub struct Fragments<F = Bytes> {
+    whole: Vec<F>,
     joined: Vec<u8>,
     bytes: usize,
 }
 
 impl Fragments {
+    /// Adds some whole chunks of `source`. It copies them if they are small.
+    #[inline]
+    pub fn add(&mut self, source: &Bytes, range: Range<usize>) {
+        self.copy_or_share(&source[range.clone()], || source.slice(range));
+    }
+
+    pub fn add_whole(&mut self, fragment: Bytes) {
+        if !fragment.is_empty() {
+            self.push(fragment.len(), fragment);
+        }
+    }
+}
+
+impl Fragments<Fragment> {
+    /// Adds some whole chunks of `record`. It copies them if they are small.
+    #[inline]
+    pub fn add_of(&mut self, record: &Record, range: Range<usize>) {
+        self.copy_or_share(&record.bytes()[range.clone()], || Fragment::of(record, range));
+    }
+}
+
+impl<F: From<Bytes>> Fragments<F> {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Adds some whole chunks of `source`. It copies them if they are small.
     #[inline]
-    pub fn add(&mut self, source: &Bytes, range: Range<usize>) {
-        if range.len() >= JOIN_BELOW_BYTES {
-            return self.add_whole(source.slice(range));
+    fn copy_or_share(&mut self, chunks: &[u8], share: impl FnOnce() -> F) {
+        if chunks.len() >= JOIN_BELOW_BYTES {
+            return self.push(chunks.len(), share());
         }
-        self.bytes += range.len();
-        self.joined.extend_from_slice(&source[range]);
+        self.bytes += chunks.len();
+        self.joined.extend_from_slice(chunks);
     }
 
-    pub fn add_whole(&mut self, fragment: Bytes) {
-        if fragment.is_empty() {
-            return;
-        }
+    fn push(&mut self, bytes: usize, fragment: F) {
         self.end_joined();
-        self.bytes += fragment.len();
+        self.bytes += bytes;
         self.whole.push(fragment);
     }
 
     fn end_joined(&mut self) {
         if !self.joined.is_empty() {
-            self.whole.push(std::mem::take(&mut self.joined).into());
+            self.whole.push(Bytes::from(std::mem::take(&mut self.joined)).into());
         }
     }
 
-    pub fn take(&mut self) -> Vec<Bytes> {
+    pub fn take(&mut self) -> Vec<F> {
         self.end_joined();
         self.bytes = 0;
         std::mem::take(&mut self.whole)

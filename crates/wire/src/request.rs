@@ -297,11 +297,12 @@ pub enum Response {
         /// Why they were not changed, if the request had their next revision.
         refusal: Option<SettingsRefusal>,
     },
-    /// The next [part](crate::page_parts) of the encoding of a large [`Self::Read`]. The connection puts them together.
+    /// A fragment of a large page or update, or a piece of one, [sent ahead](Self::take_parts) of the rest.
     PagePart {
         cursor: u64,
-        bytes: Bytes,
-        is_last: bool,
+        bytes: crate::Fragment,
+        /// How much of the fragment is still to come.
+        left_bytes: u64,
     },
     NameClaimed {
         id: u64,

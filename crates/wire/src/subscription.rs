@@ -7,9 +7,7 @@
 //! It only ever saves work. It carries nothing but new, ordinary records from memory, and the node ends a stream at the
 //! first sign of anything else. Each reader then goes on with a [`Read`](crate::Read) of its own.
 
-use bytes::Bytes;
-
-use crate::{Epoch, EpochVector, OpenReservation, Selection, Stream, StreamState, Wire};
+use crate::{Epoch, EpochVector, Fragment, OpenReservation, Selection, Stream, StreamState, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Subscribe {
@@ -62,7 +60,11 @@ pub struct Update {
 
 impl Update {
     pub fn bytes(&self) -> usize {
-        self.streams.iter().flat_map(|stream| &stream.fragments).map(Bytes::len).sum()
+        self.streams.iter().flat_map(|stream| &stream.fragments).map(|fragment| fragment.len()).sum()
+    }
+
+    pub fn fragments_mut(&mut self) -> impl Iterator<Item = &mut Fragment> {
+        self.streams.iter_mut().flat_map(|stream| &mut stream.fragments)
     }
 }
 
@@ -73,7 +75,7 @@ pub struct StreamUpdate {
     pub through: StreamState,
     pub open_reservations: Vec<OpenReservation>,
     pub signature: Option<u64>,
-    pub fragments: Vec<Bytes>,
+    pub fragments: Vec<Fragment>,
 }
 
 /// Every admission that a region made in some consecutive epochs.

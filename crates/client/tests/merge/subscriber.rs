@@ -95,7 +95,7 @@ impl Subscriber {
                 through: header.stream_state,
                 open_reservations: header.open_reservations,
                 signature: None,
-                fragments: std::mem::take(&mut feed.fragments),
+                fragments: feed.fragments.drain(..).map(Into::into).collect(),
             }
         });
         let update = Update {

@@ -7,7 +7,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::ops::Range;
 use std::rc::Rc;
 use std::task::Poll;
 
@@ -18,14 +17,13 @@ use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{ConnectionId, Input, PART_BYTES};
 use sennit_transport::StripedStream;
 use sennit_transport::connection::{Connection, ConnectionError};
-use sennit_transport::outbox::{Frame, Outbox, size};
+use sennit_transport::outbox::{Frame, Outbox};
 use sennit_transport::receiver::FrameReceiver;
-use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
-    LARGEST_ENTRY_BYTES, Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares,
-    TOPICS_PER_PAGE, WRITER_WINDOW, Wire, page_parts,
+    Fragment, LARGEST_ENTRY_BYTES, Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares,
+    TOPICS_PER_PAGE, WRITER_WINDOW, Wire,
 };
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
@@ -150,7 +148,8 @@ impl Clients {
     pub fn respond(&self, to: ConnectionId, mut responses: Vec<Response>) {
         let open = self.open.borrow();
         let Some(client) = open.get(&to) else { return };
-        if client.outbox.bytes() == 0 {
+        let is_behind = client.outbox.bytes() > 0;
+        if !is_behind {
             self.answered.borrow_mut().push(client.clone());
         }
         // The client would take these responses to show that the link works.
@@ -171,26 +170,17 @@ impl Clients {
             Some(response)
         });
         self.queue(client, self.worker.frames_at(client.version, answers), Outbox::push_quietly);
-        for (flow, page) in pages {
-            for frame in self.frame_page(client.version, flow, page) {
+        for (flow, mut page) in pages {
+            if let Response::Update(update) = &mut page
+                && is_behind
+            {
+                update.fragments_mut().for_each(Fragment::unpin);
+            }
+            for part in page.take_parts().into_iter().chain([page]) {
+                let frame = self.worker.frames_at(client.version, [part]);
                 self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
             }
         }
-    }
-
-    /// A very large page goes in several frames, so that others can overtake it.
-    fn frame_page(&self, version: u32, cursor: u64, page: Response) -> SmallVec<[Frame; 1]> {
-        let whole = self.worker.frames_at(version, [page]);
-        if page_parts(size(&whole).saturating_sub(PREFIX_BYTES)).count() <= 1 {
-            return smallvec![whole];
-        }
-        let encoded = Bytes::from(whole.concat()).slice(PREFIX_BYTES..);
-        let frame = |range: Range<usize>| {
-            let is_last = range.end == encoded.len();
-            self.worker
-                .frames_at(version, [Response::PagePart { cursor, bytes: encoded.slice(range), is_last }])
-        };
-        page_parts(encoded.len()).map(frame).collect()
     }
 
     /// Sends a round's responses.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS, chunk_bytes, unpaced_connections};
 use sennit_protocol::{Channel, Input, PART_BYTES};
-use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
+use sennit_wire::{FairQueue, NodeId, Response, Time, Wire};
 
 use super::{Event, Message, Party, World};
 use crate::limits::transfer_time;
@@ -94,11 +94,15 @@ impl SendQueue {
     fn push(&mut self, queued: Queued) {
         let Some(Message::Response(_, response)) = &queued.message else { return self.admit(queued) };
         let Some(flow) = response.bulk_flow() else { return self.admit(queued) };
-        let (mut message, mut parts) = (queued.message, page_parts(queued.bytes as usize).peekable());
-        while let Some(part) = parts.next() {
-            let (bytes, message) = (part.len() as u64, message.take_if(|_| parts.peek().is_none()));
-            self.bulk.push(flow, part.len(), Queued { message, bytes, unsent_bytes: bytes });
+        let parts = if response.goes_in_parts() { response.clone().take_parts() } else { Vec::new() };
+        let mut rest = queued.bytes;
+        for part in parts {
+            let Response::PagePart { bytes, .. } = part else { unreachable!("only parts are taken") };
+            let bytes = bytes.len() as u64;
+            rest -= bytes;
+            self.bulk.push(flow, bytes as usize, Queued { message: None, bytes, unsent_bytes: bytes });
         }
+        self.bulk.push(flow, rest as usize, Queued { bytes: rest, unsent_bytes: rest, ..queued });
     }
 
     fn admit(&mut self, queued: Queued) {
