@@ -18,12 +18,20 @@ pub async fn serve(shared: Arc<Shared>, mut commands: IoCommands) {
     let clients = Clients::new(worker.clone());
     let mut outbound = Outbound::new(worker.clone());
     let mut inbound = Inbound::new(worker);
-    while let Some(round) = commands.recv().await {
+    loop {
+        let round = tokio::select! {
+            biased;
+            round = commands.recv() => round,
+            () = clients.departure() => Some(Vec::new()),
+        };
+        let Some(round) = round else { return };
         for command in round {
             match command {
                 IoCommand::Respond(to, responses) => clients.respond(to, responses),
                 IoCommand::Send(to, channel, messages) => outbound.send(to, channel, messages),
                 IoCommand::ServeClient(id, accepted) => clients.serve(id, *accepted),
+                IoCommand::AdoptClient(session) => clients.adopt(session),
+                IoCommand::RespondToAdopted(to, responses) => clients.respond_here(to, responses),
                 IoCommand::ServePeer(node, accepted) => inbound.serve(node, *accepted),
                 IoCommand::Redial(node, channel) => outbound.redial(node, channel),
                 IoCommand::SuspectBulk(node) => outbound.suspect(node, Channel::Bulk),
@@ -32,5 +40,6 @@ pub async fn serve(shared: Arc<Shared>, mut commands: IoCommands) {
         }
         // The runtime would otherwise refuse all but the first hundred or so writes.
         unconstrained(async { clients.flush() }).await;
+        clients.pass_on().await;
     }
 }

@@ -34,6 +34,7 @@ type LinkLabels = [(&'static str, String); 2];
 pub struct Metrics {
     pub clients: Gauge,
     pub engine_has_own_thread: Gauge,
+    pub moved_readers: Counter,
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
@@ -165,6 +166,7 @@ impl Default for Metrics {
         Self {
             clients: Gauge::default(),
             engine_has_own_thread: Gauge::default(),
+            moved_readers: Counter::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
@@ -217,6 +219,11 @@ impl Metrics {
             "rejected_connections",
             "Connections refused in their handshake",
             self.rejected.clone(),
+        );
+        registry.register(
+            "moved_readers",
+            "Clients that were sent so many large pages that they left the thread that carries replication",
+            self.moved_readers.clone(),
         );
         registry.register(
             "engine_has_own_thread",

@@ -3,37 +3,40 @@
 //! With thousands of connections, each brings one small request at a time. So a thread gives the engine all the
 //! requests that it has read as one batch, and writes a round's responses without waking the connections' tasks.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{Pending, pending, poll_fn};
 use std::rc::Rc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use futures::future::{AbortRegistration, Abortable};
+use futures::future::Abortable;
 use rustc_hash::FxHashMap;
 use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{ConnectionId, Input, PART_BYTES};
 use sennit_transport::StripedStream;
 use sennit_transport::connection::{Connection, ConnectionError};
-use sennit_transport::outbox::{Frame, Outbox};
+use sennit_transport::outbox::{Frame, Outbox, size};
 use sennit_transport::receiver::FrameReceiver;
 use sennit_wire::{
     Fragment, LARGEST_ENTRY_BYTES, Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares,
     TOPICS_PER_PAGE, WRITER_WINDOW, Wire,
 };
 use smallvec::SmallVec;
+use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
+use super::heavy_reader::PageLoad;
 use super::worker::Worker;
 use crate::metrics::{GaugeShare, LatencySamples};
 use crate::security::authorization::Permissions;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
-use crate::shared::io_threads::AcceptedClient;
+use crate::shared::io_threads::{AcceptedClient, IoCommand};
 use crate::timeouts::{CLIENT_STUCK_TIMEOUT, CLIENT_UNHEARD_DELAY};
 
 /// Room in a frame for all that surrounds the entries.
@@ -88,6 +91,30 @@ pub struct Clients {
     answered: RefCell<Vec<Rc<ClientConnection>>>,
     /// What may yet be queued before the unsent bytes must be added up again.
     headroom_bytes: Cell<usize>,
+    /// The [heavy readers](super::heavy_reader) that are leaving, and the responses to those that have left, in order.
+    passed_on: RefCell<Vec<IoCommand>>,
+    departure: Notify,
+}
+
+/// What a connection's task keeps to itself.
+struct Reception {
+    receiver: FrameReceiver,
+    /// For a large request that has only partly arrived.
+    partial: Option<Permit>,
+    reported_parts: usize,
+}
+
+/// What a connection holds of the node's pool.
+struct Place {
+    eviction: Abortable<Pending<()>>,
+    _permit: Permit,
+}
+
+/// All that goes with a client to the thread that is to serve it.
+struct Session {
+    client: ClientConnection,
+    reception: Reception,
+    place: Place,
 }
 
 struct ClientConnection {
@@ -105,6 +132,8 @@ struct ClientConnection {
     /// Since when the node has been waiting for its next bytes. None while the node holds it back.
     listening_since: Cell<Option<Instant>>,
     latency_samples: RefCell<LatencySamples>,
+    /// None if it has no other thread to move to.
+    page_load: Cell<Option<PageLoad>>,
 }
 
 impl Clients {
@@ -114,6 +143,8 @@ impl Clients {
             open: RefCell::default(),
             answered: RefCell::default(),
             headroom_bytes: Cell::new(THREAD_UNSENT_BYTES),
+            passed_on: RefCell::default(),
+            departure: Notify::new(),
         })
     }
 
@@ -123,7 +154,7 @@ impl Clients {
         if !self.worker.shared.tokens.is_valid(&authorization.fingerprint) || socket.move_here().is_err() {
             return;
         }
-        let client = Rc::new(ClientConnection {
+        let client = ClientConnection {
             id,
             version,
             authorization,
@@ -136,16 +167,74 @@ impl Clients {
             owed_bytes: Cell::new(0),
             listening_since: Cell::new(None),
             latency_samples: RefCell::default(),
-        });
-        self.open.borrow_mut().insert(id, client.clone());
-        let clients = self.clone();
-        spawn_local(async move {
-            clients.run(client, eviction).await;
-            drop(permit);
-        });
+            page_load: Cell::new(self.worker.shared.io_threads.may_move(id).then(PageLoad::default)),
+        };
+        let receiver = FrameReceiver::new(max_request_bytes(self.worker.shared.cluster.layout()));
+        let reception = Reception { receiver, partial: None, reported_parts: 0 };
+        let place = Place { eviction: Abortable::new(pending(), eviction), _permit: permit };
+        self.worker.shared.metrics.clients.inc();
+        self.announce(Input::Connected(id));
+        self.start(Session { client, reception, place });
     }
 
-    pub fn respond(&self, to: ConnectionId, mut responses: Vec<Response>) {
+    /// Goes on serving a client that another thread has let go of.
+    pub fn adopt(self: &Rc<Self>, session: Box<dyn Any + Send>) {
+        let session: Session = *session.downcast().expect("only sessions are passed on");
+        let client = &session.client;
+        client.page_load.set(None);
+        // Neither thread had it among its own if the tokens were checked meanwhile.
+        self.check_authorization(client);
+        if client.connection.socket().move_here().is_err() {
+            client.outbox.close("its socket could not be moved to another thread");
+        }
+        let unsent_bytes = client.outbox.bytes();
+        self.start(session);
+        self.use_headroom(unsent_bytes);
+    }
+
+    fn start(self: &Rc<Self>, Session { client, reception, place }: Session) {
+        let (clients, client) = (self.clone(), Rc::new(client));
+        self.open.borrow_mut().insert(client.id, client.clone());
+        spawn_local(async move { clients.run(client, reception, place).await });
+    }
+
+    /// Lets go of a heavy reader, between two of its requests.
+    fn release(&self, client: Rc<ClientConnection>, reception: Reception, place: Place) {
+        let shared = &self.worker.shared;
+        // Its earlier requests must reach the engine before any that the other thread reads.
+        shared.inbox.push_from_clients(&mut self.worker.batch.borrow_mut());
+        self.worker.notify_engine();
+        self.open.borrow_mut().remove(&client.id);
+        let client = Rc::into_inner(client).expect("a round is flushed before any task runs");
+        debug!(client = client.id.0, "a heavy reader moves to another thread");
+        shared.metrics.moved_readers.inc();
+        let session = Box::new(Session { client, reception, place });
+        self.passed_on.borrow_mut().push(IoCommand::AdoptClient(session));
+        self.departure.notify_one();
+    }
+
+    /// Waits until a client is to be [passed on](Self::pass_on).
+    pub async fn departure(&self) {
+        self.departure.notified().await;
+    }
+
+    pub async fn pass_on(&self) {
+        let commands = self.passed_on.take();
+        if !commands.is_empty() {
+            self.worker.shared.io_threads.pass_on(commands).await;
+        }
+    }
+
+    pub fn respond(&self, to: ConnectionId, responses: Vec<Response>) {
+        // It may have closed instead, and then the other thread drops them.
+        if self.worker.shared.io_threads.may_move(to) && !self.open.borrow().contains_key(&to) {
+            self.passed_on.borrow_mut().push(IoCommand::RespondToAdopted(to, responses));
+        } else {
+            self.respond_here(to, responses);
+        }
+    }
+
+    pub fn respond_here(&self, to: ConnectionId, mut responses: Vec<Response>) {
         let open = self.open.borrow();
         let Some(client) = open.get(&to) else { return };
         let is_behind = client.outbox.bytes() > 0;
@@ -170,6 +259,7 @@ impl Clients {
             Some(response)
         });
         self.queue(client, self.worker.frames_at(client.version, answers), Outbox::push_quietly);
+        let mut page_bytes = 0;
         for (flow, mut page) in pages {
             if let Response::Update(update) = &mut page
                 && is_behind
@@ -178,9 +268,11 @@ impl Clients {
             }
             for part in page.take_parts().into_iter().chain([page]) {
                 let frame = self.worker.frames_at(client.version, [part]);
+                page_bytes += size(&frame);
                 self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
             }
         }
+        client.page_load.update(|load| load.map(|load| load.after_round(page_bytes)));
     }
 
     /// Sends a round's responses.
@@ -189,10 +281,12 @@ impl Clients {
     }
 
     pub fn check_authorizations(&self) {
-        for client in self.open.borrow().values() {
-            if !self.worker.shared.tokens.is_valid(&client.authorization.fingerprint) {
-                client.outbox.close("its token was revoked");
-            }
+        self.open.borrow().values().for_each(|client| self.check_authorization(client));
+    }
+
+    fn check_authorization(&self, client: &ClientConnection) {
+        if !self.worker.shared.tokens.is_valid(&client.authorization.fingerprint) {
+            client.outbox.close("its token was revoked");
         }
     }
 
@@ -202,7 +296,11 @@ impl Clients {
         if client.unsent_bytes.get() > 0 {
             client.record_unsent();
         }
-        let headroom = self.headroom_bytes.get().checked_sub(client.outbox.bytes() - before);
+        self.use_headroom(client.outbox.bytes() - before);
+    }
+
+    fn use_headroom(&self, bytes: usize) {
+        let headroom = self.headroom_bytes.get().checked_sub(bytes);
         self.headroom_bytes.set(headroom.unwrap_or_else(|| self.shed_slowest()));
     }
 
@@ -225,30 +323,28 @@ impl Clients {
         THREAD_UNSENT_BYTES - unsent.total()
     }
 
-    async fn run(&self, client: Rc<ClientConnection>, eviction: AbortRegistration) {
-        let metrics = &self.worker.shared.metrics;
-        metrics.clients.inc();
-        self.announce(Input::Connected(client.id));
+    async fn run(&self, client: Rc<ClientConnection>, mut reception: Reception, mut place: Place) {
         let invitee =
             Invitee::Client { fingerprint: client.authorization.fingerprint, holder: client.holder.clone() };
-        // Sending comes first, since listening may be waiting for it to make room.
-        let conversation = async {
-            tokio::select! {
-                biased;
-                ended = client.send() => ended,
-                ended = self.receive(&client) => ended,
-                ended = self.worker.shared.invitations.maintain(&client.connection, invitee) => ended,
+        // Sending comes before listening, which may be waiting for it to make room.
+        let failure = tokio::select! {
+            biased;
+            _ = &mut place.eviction => {
+                Some(ConnectionError::Dropped("the node is full, and its token holds the most"))
             }
+            ended = client.send() => ended.err(),
+            ended = self.receive(&client, &mut reception) => ended.err(),
+            ended = self.worker.shared.invitations.maintain(&client.connection, invitee) => ended.err(),
         };
-        let evicted = Err(ConnectionError::Dropped("the node is full, and its token holds the most"));
-        let Err(failure) = Abortable::new(conversation, eviction).await.unwrap_or(evicted);
+        let Some(failure) = failure else { return self.release(client, reception, place) };
+        drop(reception);
         match failure {
             ConnectionError::Closed | ConnectionError::Io(_) => {
                 debug!(client = client.id.0, %failure, "a client left")
             }
             _ => warn!(client = client.id.0, reason = %failure, "closed a client's connection"),
         }
-        metrics.clients.dec();
+        self.worker.shared.metrics.clients.dec();
         self.open.borrow_mut().remove(&client.id);
         self.announce(Input::Disconnected(client.id));
         // The connection keeps its slot until it has acquired permits for all that it sent, so reconnecting does not
@@ -261,12 +357,14 @@ impl Clients {
         self.worker.notify_engine();
     }
 
-    async fn receive(&self, client: &ClientConnection) -> Result<Infallible, ConnectionError> {
-        let shared = &self.worker.shared;
-        let mut receiver = FrameReceiver::new(max_request_bytes(shared.cluster.layout()));
-        let mut partial: Option<Permit> = None;
-        let mut reported_parts = 0;
-        loop {
+    /// Ends without an error once the client is to move.
+    async fn receive(
+        &self,
+        client: &ClientConnection,
+        reception: &mut Reception,
+    ) -> Result<(), ConnectionError> {
+        let (shared, Reception { receiver, partial, reported_parts }) = (&self.worker.shared, reception);
+        while !client.page_load.get().is_some_and(PageLoad::is_heavy) {
             let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
             let read_bytes = poll_fn(|cx| {
                 if client.outbox.bytes() > UNSENT_BYTES {
@@ -290,19 +388,20 @@ impl Clients {
                 self.handle_request(client, message).await?;
             }
             let parts = receiver.arrived_bytes() / PART_BYTES;
-            if std::mem::replace(&mut reported_parts, parts) < parts {
+            if std::mem::replace(reported_parts, parts) < parts {
                 self.worker.batch.borrow_mut().inputs.push(Input::RequestPart(client.id));
             }
             self.worker.notify_engine();
             partial.take_if(|_| has_finished_one);
             if partial.is_none() && receiver.unfinished_bytes() > SMALL_REQUEST_BYTES {
-                partial =
+                *partial =
                     Some(shared.partial_requests.acquire(&client.holder, receiver.unfinished_bytes()).await);
             }
             if read_bytes >= turn_bytes {
                 yield_now().await;
             }
         }
+        Ok(())
     }
 
     /// Acquires permits for a request, and adds it to the thread's batch. One that the token does not grant is

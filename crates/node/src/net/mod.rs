@@ -4,6 +4,7 @@ pub mod acceptor;
 pub mod calling;
 pub mod client;
 pub mod coalescing;
+mod heavy_reader;
 pub mod listener;
 mod tunnel;
 pub mod worker;

@@ -15,7 +15,7 @@ async fn assert_serving(fixture: &Fixture) {
     fixture.client("east", "").await.session().append(0, b"still here").await.unwrap();
 }
 
-fn read_all(cursor: u64) -> Request {
+pub fn read_all(cursor: u64) -> Request {
     Request::Read(Box::new(Read {
         id: ReadId { cursor, serial: 1 },
         stream: Stream::default(),

@@ -15,6 +15,7 @@ mod http_fields;
 mod links;
 mod moved_nodes;
 mod offsets;
+mod pages;
 mod raw;
 mod rejections;
 mod relay;
