@@ -12,7 +12,7 @@ use crate::frame::MAX_FRAME_BYTES;
 use crate::{Fragment, Malformed, ReadAnswer, Response};
 
 /// Nothing can overtake a frame that has begun to leave, so none has more of a page's entries than this.
-pub const MAX_WHOLE_BYTES: usize = 640 << 10;
+const MAX_WHOLE_BYTES: usize = 640 << 10;
 
 /// A larger fragment is cut into pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;

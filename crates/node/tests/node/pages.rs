@@ -1,8 +1,8 @@
 //! How a real node sends large pages and updates, and serves those who are sent many.
 
 use sennit_wire::{
-    MAX_WHOLE_BYTES, PageAssembler, ReadAnswer, Request, Response, Selection, Shard, Stream, Subscribe,
-    SubscriptionChange, Wire, chunks,
+    PageAssembler, ReadAnswer, Request, Response, Selection, Shard, Stream, Subscribe, SubscriptionChange,
+    Wire, chunks,
 };
 
 use crate::door::read_all;
@@ -15,7 +15,7 @@ async fn next_answer(raw: &mut Raw, assembler: &mut PageAssembler) -> Response {
     loop {
         let frame = raw.answer().await.expect("the connection was closed");
         let frame_bytes = frame.to_bytes().len();
-        assert!(frame_bytes < MAX_WHOLE_BYTES + 1000, "a frame has {frame_bytes} bytes");
+        assert!(frame_bytes < 641 << 10, "a frame has {frame_bytes} bytes");
         match assembler.push(frame).unwrap() {
             Some(Response::Read { answer, .. }) if answer.is_warning() => {}
             Some(whole) => return whole,
@@ -82,8 +82,8 @@ async fn a_large_update_leaves_a_node_in_parts_and_has_no_neighbour_that_was_not
 async fn moved_readers(fixture: &Fixture) -> u64 {
     let answer = Port::of(fixture, "east-1", &fixture.admin).get("/metrics").send().await.unwrap();
     let page = answer.text().await.unwrap();
-    let count = page.lines().find_map(|line| line.strip_prefix("sennit_moved_readers_total "));
-    count.unwrap().parse().unwrap()
+    let line = page.lines().find(|line| line.starts_with("sennit_moved_readers_total"));
+    line.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
 }
 
 #[tokio::test]
