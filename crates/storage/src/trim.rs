@@ -36,7 +36,7 @@ impl Trim {
 
     /// The newest entry on a selected real shard that may have been dropped, or zero.
     pub fn newest_dropped(&self, selection: &Selection) -> Stamp {
-        match selection {
+        let claimed = match selection {
             Selection::All => self.newest.highest_before(Shard::CATALOGUE).max(self.blanket),
             Selection::Only(shards) => {
                 let real = shards.iter().filter(|shard| **shard != Shard::ADMISSIONS);
@@ -44,7 +44,9 @@ impl Trim {
                     |shard: &Shard| self.newest.get(*shard).map_or(self.blanket, |it| self.blanket.max(it));
                 real.map(newest).max().unwrap_or_default()
             }
-        }
+        };
+        // A trim that was cut short at a local tip keeps the stamps of the whole one, and another region may take it over.
+        claimed.min(self.through.entry_ceiling())
     }
 
     /// Each shard that has lost entries, and the newest of them.
@@ -72,17 +74,15 @@ impl Trim {
         self.blanket = self.blanket.max(change.blanket);
     }
 
-    /// Notes that `shard` lost entries up to `stamp`, which may be that of an entry beyond the trim.
-    ///
-    /// The trim's clock is no bound for that. It may be ahead of entries that must be kept, which `oldest` would then skip.
+    /// Notes that `shard` lost entries up to `stamp`, or up to the trim's clock if that is lower.
     pub(crate) fn account_for(&mut self, shard: Shard, stamp: Stamp) {
         if shard != Shard::ADMISSIONS {
-            self.newest.raise(shard, stamp.min(self.through.entry_ceiling()));
+            self.newest.raise(shard, stamp.min(self.through.clock));
         }
     }
 
     pub(crate) fn cover_all_shards(&mut self) {
-        self.blanket = self.through.entry_ceiling();
+        self.blanket = self.through.clock;
     }
 }
 
@@ -118,15 +118,16 @@ mod tests {
 
     /// BUG-4145.
     #[test]
-    fn a_trim_claims_no_entry_beyond_the_last_epoch_that_had_one() {
-        let (clock, newest_entry) = (Stamp::start_of(Epoch(95)).plus(7), Epoch(94));
-        let trim =
-            Trim { through: StreamState { clock, newest_entry, ..Default::default() }, ..Trim::default() };
-        let (mut indexed, mut unexamined) = (trim.clone(), trim);
-        indexed.account_for(Shard(4), Stamp::start_of(Epoch(96)));
-        unexamined.cover_all_shards();
-        for trim in [indexed, unexamined] {
-            assert_eq!(trim.newest_dropped(&Selection::All), Stamp::end_of(newest_entry));
+    fn a_trim_that_is_cut_short_claims_no_entry_beyond_its_last_record() {
+        let at = |epoch| {
+            let clock = Stamp::start_of(Epoch(epoch)).plus(7);
+            StreamState { clock, newest_entry: Epoch(epoch), ..StreamState::default() }
+        };
+        let mut trim = Trim { through: at(95), ..Trim::default() };
+        trim.account_for(Shard(4), at(95).clock);
+        trim.through = at(94);
+        for selection in [Selection::All, Selection::Only(vec![Shard(4)])] {
+            assert_eq!(trim.newest_dropped(&selection), at(94).clock);
         }
     }
 }
