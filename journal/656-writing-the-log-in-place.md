@@ -61,7 +61,7 @@ A disk that is at its limit of bandwidth loses that much.
 - **That any `pwritev` would do.** The first version used rustix's, which is a raw system call. The audit's power cuts record writes through a preloaded library, which would have missed every batch with a large record.
   A reviewer saw that by reading. With the old library, one cut left lanes with no whole replica. With the new one, five cuts of a whole region lost none of 1,276 acknowledged entries of 70 to 230 KB.
 - **That a test of restarting covered the scan.** A planted bug that took padding for damage survived it, because its last segment happened to be empty.
-- **That the prototype's writes had lost on the real disk.** The virtual disk itself slows to a third after 8.5 GB of new blocks, for any writer.
+- **That the prototype's writes had lost on the real disk.** The virtual disk itself slows to a third once its files pass about 8 GB, for any writer. Below that, with this change and the day's others, it took 500,000 a second with p99 12.
 
 ## Left
 

@@ -17,7 +17,8 @@ A pool can gain only on segments that find no such file. So those were counted, 
 | Scaled down to 8 MiB segments, with the 5 rolls a second that each node has at 3 million appends | 422 | 0 |
 | The same, overloaded until copies were 6 s behind | 48 | 735 |
 
-In the second run retention was held back and the log grew, so a pool would have had nothing to keep either. A pool would also need its own accounting, and its own rule for a full disk, and would keep more deleted data on disk.
+On the benchmark's ext4 at 500,000 appends a second, 98 to 100% of writes went to recycled segments. The main job at 3 million was not counted.
+In the second run above, retention was held back and the log grew, so a pool would have had nothing to keep either. A pool would also need its own accounting, and its own rule for a full disk, and would keep more deleted data on disk.
 
 Files that are made ahead were not built. Allocated blocks are as slow as new ones on that disk, and writing zeros first doubles the bytes.
 
