@@ -28,7 +28,7 @@ A participant learns of a lost decision by `AbortInDoubt`. That was first a fiel
 
 ## The cost
 
-A record of atomic entries grows by a few bytes for each distinct shard of another lane, and each replica updates a map for each. That has not been timed.
+A record of atomic entries grows by a few bytes for each distinct shard of another lane, and each replica updates a map for each. [662](662-a-record-summarizes-its-entries.md#the-list-of-shared-shards) puts that at about 0.04 cores at 3M appends a second.
 One stamp stands for a whole record, so a shard can be marked for an entry that it kept, if a lost one was in the same record of the other lane.
 
 ## What is left
