@@ -3,7 +3,7 @@
 2027-01-10. Status: a record. The tester wrote none of the fixes. Kafka's port, offsets and groups' moves were tested apart.
 
 Clusters were real processes on four cores of a machine whose load was 60 to 110, so every run was short of CPU and no time below is a measurement.
-All but the last load ran before the layout of [entry 646](646-one-interface-for-the-layout.md).
+Most ran before the layout of [entry 646](646-one-interface-for-the-layout.md). The run of `chaos.toml`, one overrule, `retain_bytes` and the restore under retention ran after it.
 
 ## What broke
 
@@ -22,7 +22,7 @@ All but the last load ran before the layout of [entry 646](646-one-interface-for
 | Gaps (4060) | An overrule under atomic appends, with a raise, a new topic and a deleted one among the lost records. Every shard that lacked a surviving entry failed its readers. A region that was cut off, a restart and a restore from the bucket had the same gaps. Live followers were told, the error's stamp led on, and a trim took the gap. |
 | The lease (3304) | Each node was isolated through a trim and a deletion, and its HTTP port gave neither entries nor topics. A lone survivor served after both exclusions. |
 | Its stalls | Reads, lookups and appends through kills, stops, pauses, isolations, a drain and two failures in a row, on five nodes. None failed. The longest waits were like 0.6.0's: 0.4 s, and 1 s for a reader of history. One such reader waited 2 s when the controller's leader was isolated, against 0.9 s. |
-| Prefixes (3155) | Three regions with retentions of 2 and 4 s and trims, through splits, full disks and a retirement. 261 reads from `oldest` matched a follower's order, and none failed with holes. Retention caught up after each. |
+| Prefixes (3155) | Three regions with retentions of 2 and 4 s and trims, through splits, full disks and a retirement. 261 reads from `oldest` matched a follower's order, and none failed with holes. Retention caught up after each. With `retain_bytes`, 225 reads matched. After one restore of two regions under retention, `oldest` had no holes, and groups and a home went on. |
 | The barrier (4104) | In the same faults, no append without a context failed. Its median was about 0.5 ms above that of one with a context. |
 | One copy (4120) | A region of two or three acknowledged nothing with one node up, after `init` or `restore`. |
 | Refusals (4100 to 4103) | About 45 calls by Python, HTTP and the command line, with new clients, writers, idempotency keys, batches, groups' results and a raise |
@@ -41,7 +41,7 @@ All but the last load ran before the layout of [entry 646](646-one-interface-for
 
 | Change | Verdict |
 |---|---|
-| The simulator's `replay`, changes of policy and lifetimes' surveys read from `remains` | **Weaker:** a founding region's `oldest` could have failed unnoticed. They use `oldest` again, except in added and restored regions. 30 lifetimes pass so. |
+| The simulator's `replay`, changes of policy and lifetimes' surveys read from `remains` | **Weaker:** a founding region's `oldest` could have failed unnoticed. They use `oldest` again, except in added and restored regions. 100 lifetimes and 100 seeds of faults passed so, before the two fixes above. |
 | A contender that retention overtakes begins again | As strict as the other readers. It is excused only in a run that trims, and every win is still judged. |
 | BUG-4140's survey | It allows only a later retention of the same topic, which the lookups allowed already. |
 | `.ci/run` skips four tests of seeds | Its steps run the same families from seed 0, and more of each. |
@@ -52,7 +52,7 @@ All but the last load ran before the layout of [entry 646](646-one-interface-for
 
 ## Not checked
 
-- An added or restored region's `oldest` on real processes, and `retain_bytes` beyond its script in the simulator.
+- An added region on real processes, and a real restore that has holes.
 - Bucket faults beyond BUG-4080's script. That code was only read.
 - The barrier's cost at high rates, and whether a command-line append with no `--context` can precede what was just read.
 - The lease with old disks on real processes, beyond one in the recorded load.
