@@ -14,6 +14,18 @@ The floor for a byte that arrives is one copy, out of the kernel. Four things st
 
 A prototype had a switch for each. With it, CUBIC took 3 million a second from 14.4 cores and p99 21 ms to 12.9 and 15.4, and larger grants took the control threads from 0.49 cores to 0.21.
 
+## What they gain
+
+Three regions of three nodes took 1.5 million a second on one 32-core VM, with three lanes, on tmpfs. The two programs ran in turn, for 4 s a run.
+
+| | Servers' cores | Append p99, ms | Remote delivery p99, ms |
+|---|---|---|---|
+| Before | 10.44, 10.38, 10.80 | 12.4, 12.5, 13.4 | 147, 147, 154 |
+| All four changes | 10.04, 9.75, 10.22 | 12.4, 12.4, 13.6 | 148, 147, 151 |
+
+That is 5% of the CPU, and no latency. **The four were not timed singly,** so only the prototype's figures and the counts below tell them apart.
+At 3 million, with the other speed work, the control threads took 0.25 cores. Copies to and from sockets still took 3.5, which is what remains to be won.
+
 ## Congestion control
 
 | Option | |
