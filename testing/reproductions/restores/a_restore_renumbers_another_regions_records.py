@@ -12,16 +12,18 @@ from loss_rig import CONTROL, Cluster
 
 
 def offsets(cluster):
+    """They count from the end of an empty topic, since the first record's own offset may be wrong."""
     consumer = Consumer(cluster.kafka("far", group_id="unused", enable_auto_commit=False))
     consumer.assign([TopicPartition("orders", 0, -2)])
     records = consumer.consume(40, timeout=4)
+    _, first = consumer.get_watermark_offsets(TopicPartition("empty", 0), 20)
     consumer.close()
-    return {record.value().decode(): record.offset() - records[0].offset() for record in records}
+    return {record.value().decode(): record.offset() - first for record in records}
 
 
 def case(folder):
     old = Cluster(folder, "old", {"east": 3, "far": 3}, '[tuning]\nupload_after = "1s"\n').with_relays().found(has_bucket=True)
-    topic = old.connect().create_topic("orders", 1, "forever")
+    topic, _ = (old.connect().create_topic(name, 1, "forever") for name in ("orders", "empty"))
     time.sleep(2)
     sessions = {region: old.connect(region).session() for region in old.regions}
     old.split("east", "far")
@@ -47,12 +49,15 @@ def case(folder):
 
     new = old.restore("new", "east")
     new.must("status", "--wait", 60)
-    moved = {value: (before[value], offset) for value, offset in offsets(new).items() if before[value] != offset}
+    after = offsets(new)
+    assert len(after) >= 20, "far's records did not come"
+    moved = {value: (before[value], offset) for value, offset in after.items() if before[value] != offset}
     values, errors = new.consume("billing", "orders", "far")
     say("moved:", moved)
     say("the group had committed", had, "and now gets", values, errors)
     repeated = set(had) & set(values)
-    return [f"{len(moved)} records have other offsets"] * bool(moved) + [f"{len(repeated)} committed records came again"] * bool(repeated)
+    faults = [f"{len(moved)} records have other offsets"] * bool(moved) + [f"the group got {errors}"] * bool(errors)
+    return faults + [f"{len(repeated)} committed records came again"] * bool(repeated)
 
 
 main(case)

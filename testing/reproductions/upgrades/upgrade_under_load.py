@@ -282,7 +282,7 @@ def tally(state, names):
 
 
 def read(cluster, region, topics):
-    return [json.loads(it) for it in cluster.must("read", "--region", region, "--topic", topics, "--json").splitlines()]
+    return [json.loads(it) for it in cluster.must("--region", "east", "read", "--region", region, "--topic", topics, "--json").splitlines()]
 
 
 def names_in(cluster, region, topic):
@@ -365,15 +365,15 @@ def case(folder):
     flags = ("--lanes", 3, "--shards", 16, "--bucket", folder / "bucket" / "{region}")
     cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}, flags, program=first, config=CONFIG).deploy()
     for topic, shards in {"orders": 2, "payments": 3, "events": 4, "tally": 2, "billing-results": 1, "ledger-results": 1}.items():
-        cluster.must("topic", "create", topic, "--shards", shards)
+        cluster.must("--region", "east", "topic", "create", topic, "--shards", shards)
     time.sleep(2)
-    cluster.must("read", "--topic", "tally", "--bookmark", folder / "first.bookmark")
-    cluster.must("snapshot", "save", "tally", "--bookmark", folder / "first.bookmark", input="{}")
+    cluster.must("--region", "east", "read", "--topic", "tally", "--bookmark", folder / "first.bookmark")
+    cluster.must("--region", "east", "snapshot", "save", "tally", "--bookmark", folder / "first.bookmark", input="{}")
     python, faults = sys.executable if CONTROL else not IS_OLD and os.environ.get("LAST_RELEASE_PYTHON"), []
     living = everyone = [Region(cluster, name, faults).start(python) for name in ("east", "central", "far")]
     time.sleep(5)
     if not IS_OLD:
-        cluster.must("topic", "resize", "orders", "--shards", 4)
+        cluster.must("--region", "east", "topic", "resize", "orders", "--shards", 4)
     for region in living:
         region.await_steps("trim", *region.steps)
     assert not faults, faults
@@ -382,12 +382,12 @@ def case(folder):
     for region in living:
         region.upgrade()
         if region.name == "east" and not IS_OLD:
-            cluster.must("topic", "resize", "orders", "--shards", 8, "--region", "far")
+            cluster.must("--region", "east", "topic", "resize", "orders", "--shards", 8, "--region", "far")
         time.sleep(6)
     cluster.program = os.environ["SENNIT"]
     if (status := cluster.run("status", "--wait", 60)).returncode:
         return [*faults, f"the upgraded cluster is not healthy: {status.stdout[-1000:]}"]
-    cluster.must("topic", "resize", "orders", "--shards", 16)
+    cluster.must("--region", "east", "topic", "resize", "orders", "--shards", 16)
 
     if IS_LOST:
         east, *living = living
