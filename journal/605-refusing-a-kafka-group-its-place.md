@@ -50,6 +50,5 @@ The doubt has no time limit, and its error names the command that ends it. It is
 
 ## What it leaves
 
-- An overrule or a restore undoes commits and leaves no trace in the shard, as it does for a native group. A partition whose every commit it undid follows `auto.offset.reset`.
-- A filtered consumer's commit is an offset of its own region. If the next consumer lacks the client id, it gets the repeats that are left.
+- It left commits that an overrule or a restore undoes, and the repeats after a filtered consumer's commit. [649](649-breaking-the-fixes-of-offsets-and-groups.md) has their fixes.
 - A group whose lost commit had gone back resumes at its last intact one, which is later.

@@ -8,7 +8,7 @@ from confluent_kafka import Consumer, KafkaError, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, Record, java_tool
-from members import Member, committed, describe, first_error, new_name, poll_for, poll_until, send
+from members import Member, commit, committed, describe, first_error, new_name, poll_for, poll_until, send
 from wire import FAR, Connection, one_topic, text
 
 JOIN_GROUP, SYNC_GROUP = 11, 14
@@ -173,6 +173,46 @@ def test_a_moved_group_repeats_nothing_unless_an_operator_accepts_that(own_clust
     assert consume("marked") == [10, *range(10)]
     cluster.run("group", "move", "forced", "--kafka", "--force", "--region", "far")
     assert consume("forced") == [10, *range(10)]
+
+
+def consumed_in_a_split(own_cluster):
+    """In east, the group `billing` has committed 10 to 19. Far has those after its own 0 to 9."""
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic()
+    commit(east, "billing", topic, {0: 0})
+    cluster.run("fault", "split", "east", "far")
+    send(far, topic, range(10))
+    send(east, topic, range(10, 20))
+    assert len(CONFLUENT.consume(east, topic, 10, group="billing")) == 10
+    return cluster, far, topic
+
+
+def test_records_that_are_trimmed_are_no_repeats(own_cluster):
+    """BUG-4182."""
+    cluster, far, topic = consumed_in_a_split(own_cluster)
+    cluster.read(topic, "--bookmark", cluster.folder / "consumed")
+    cluster.run("fault", "heal")
+    poll_until(lambda: Connection(far).committed("billing", topic)[0] == KafkaError.POLICY_VIOLATION)
+    cluster.run("trim", "--topic", topic, "--before", cluster.folder / "consumed", "--region", "far")
+    assert Connection(far).committed("billing", topic) == (0, FAR)
+    assert [int(it.value) for it in CONFLUENT.consume(far, topic, 10, group="billing")] == list(range(10))
+
+
+def test_a_filtered_members_commit_lets_no_other_consumer_repeat_records(own_cluster):
+    """BUG-4183."""
+    cluster, far, topic = consumed_in_a_split(own_cluster)
+    cluster.run("fault", "heal")
+
+    def after_a_filtered_commit(count):
+        member = Member(far, topic, "billing", **{"client.id": "_group.billing", "enable.auto.commit": False})
+        poll_until(lambda: 9 in member.numbers, member)
+        member.consumer.commit(offsets=[TopicPartition(topic, 0, FAR + count)], asynchronous=False)
+        member.close()
+        return Connection(far).committed("billing", topic)
+
+    assert after_a_filtered_commit(3) == after_a_filtered_commit(5) == (KafkaError.POLICY_VIOLATION, -1)
+    assert committed(far, "billing") == {0: FAR + 5}
+    assert after_a_filtered_commit(10) == (0, FAR + 20)
 
 
 def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(cluster):

@@ -33,6 +33,13 @@ def test_kcat_sends_keys_and_headers_and_reads_the_last_few(cluster, topic):
     assert kcat(cluster.bootstrap(), "-Q", "-t", f"{topic}:0:-1") == [f"{topic} [0] offset 30"]
 
 
+def test_kcat_asks_a_second_region_for_more_last_records_than_there_are(cluster):
+    """BUG-4186."""
+    far, topic = cluster.bootstrap("far"), cluster.create_settled_topic(2)
+    kcat(far, "-P", "-t", topic, "-p", 0, stdin="one\ntwo\n")
+    assert kcat(far, "-C", "-t", topic, "-o", -10, "-e") == ["one", "two"]
+
+
 def test_kcat_resumes_from_its_groups_commits(cluster):
     bootstrap, topic, group = cluster.bootstrap(), cluster.create_topic(3), new_name()
     for numbers in range(30), range(30, 45):

@@ -1,8 +1,10 @@
 """BUG-4000: an offset never names two records, whichever region it is brought to."""
 
 import pytest
-from confluent_kafka import KafkaError, KafkaException
+from confluent_kafka import KafkaError, KafkaException, TopicPartition
+from confluent_kafka.admin import AdminClient
 
+from clients import KAFKAJS, SARAMA
 from members import commit, committed, new_name, poll_until, send
 from wire import EARLIEST, FAR, LATEST, Connection, batch
 
@@ -38,3 +40,24 @@ def test_offset_0_is_the_beginning_in_every_region(cluster):
     send(cluster.bootstrap("far"), topic, range(3))
     fetched = far.fetch(topic, {0: 0})[0]
     assert (int.from_bytes(fetched.batch[:8]), fetched.count) == (FAR, 3)
+
+
+@pytest.mark.parametrize(("region", "first"), [("east", 0), ("far", FAR)])
+def test_kafkajs_goes_on_from_a_commit_that_is_out_of_range(cluster, region, first):
+    """BUG-4180. It commits -2, for the beginning."""
+    topic, group, bootstrap = cluster.create_settled_topic(), new_name(), cluster.bootstrap(region)
+    send(bootstrap, topic, range(10))
+    commit(bootstrap, group, topic, {0: first + 3})
+    admin = AdminClient({"bootstrap.servers": bootstrap})
+    [trim] = admin.delete_records([TopicPartition(topic, 0, first + 7)]).values()
+    trim.result()
+    assert [int(it.value) for it in KAFKAJS.consume(bootstrap, topic, 3, group=group)] == [7, 8, 9]
+
+
+def test_a_commit_of_offset_0_is_the_beginning_in_every_region(cluster):
+    """BUG-4181. sarama takes a commit below the oldest offset to be out of range, and by default goes to the end."""
+    topic, group, far = cluster.create_settled_topic(), new_name(), cluster.bootstrap("far")
+    send(far, topic, range(3))
+    commit(far, group, topic, {0: 0})
+    assert committed(far, group) == {0: FAR}
+    assert [it.offset for it in SARAMA.consume(far, topic, 3, group=group)] == [FAR, FAR + 1, FAR + 2]

@@ -19,6 +19,7 @@ RAISED_COUNTS = {"packed": 4, "logged": 8}
 GROUP = ("--topic", "raised,notes", "--group", "both")
 # Kafka's groups and the idempotency keys were promised for this long.
 MEMORY_S = 30 * 86400
+POLICY_VIOLATION = 44
 
 
 def values(label):
@@ -202,6 +203,11 @@ def check(checker, top, told):
             c.start()
             c.healthy()
             shift = Broker(c, "east").bounds("events")[0] - told["answers"]["east"]["Kafka's records"][0][0]
+            checker.same("a restore begins a new numbering", shift >= 64 << 43, True)
             check_answers(c, "east", shift)
+            # BUG-4184. The restore may have undone all of a group's commits.
+            until(lambda: Broker(c, "east").committed("lost", "events") == (POLICY_VIOLATION, -1), "the refusal of a group")
+            c.out("east", "group", "forget-loss", "--kafka")
+            checker.same("a group with no commit", Broker(c, "east").place_of("lost", "events"), -1)
             check_groups(c, shift)
             check_appends(c, shift)

@@ -147,7 +147,7 @@ impl Admin {
                      that only they hold are lost. Bring them back instead if you can"
                 ))?;
                 connect(origin).await?.order(AdminCommand::Overrule(Lane(*lane))).await?;
-                eprintln!("lane {lane} is serving");
+                eprintln!("lane {lane} is serving\n{}", crate::group::AFTER_A_ROLLBACK);
             }
             Command::Finalize => self.finalize(target).await?,
             Command::Retire { leaving, accept_loss } => {

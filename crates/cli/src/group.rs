@@ -10,6 +10,9 @@ use crate::read::parse_start;
 use crate::target::Target;
 
 const ALL_GROUPS_TIMEOUT: Duration = Duration::from_secs(60);
+/// What an operator is told after an overrule or a restore.
+pub const AFTER_A_ROLLBACK: &str = "If you use Kafka's groups, they may have lost commits, so a partition with none may \
+     be refused. Set the offsets of any group that needs it, and then run `sennit group forget-loss --kafka`.";
 
 #[derive(Subcommand)]
 pub enum Group {
@@ -56,7 +59,7 @@ pub enum Group {
         #[arg(long, required = true)]
         kafka: bool,
     },
-    /// After a loss that may have taken Kafka groups' commits, let partitions with none follow `auto.offset.reset` again
+    /// After a loss, an overrule or a restore, let Kafka groups' partitions with no commit follow `auto.offset.reset` again
     ///
     /// That may skip records, so first set the offsets of each group that had begun
     ForgetLoss {

@@ -95,6 +95,7 @@ impl Restore {
         let restored = restore(&options, show_progress, print_point)?;
         print_next_steps(dir, &restored.cluster);
         eprintln!("  sennit status --wait 60    # its regions are founded already");
+        eprintln!("\n{}", crate::group::AFTER_A_ROLLBACK);
         Ok(())
     }
 }

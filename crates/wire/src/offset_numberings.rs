@@ -73,6 +73,13 @@ pub struct OffsetNumbering {
     slack: u64,
 }
 
+/// See [`OffsetNumberings::rollbacks`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rollbacks {
+    pub restore: u64,
+    pub overrule: u64,
+}
+
 impl LaneNumbering {
     fn steps(self) -> u64 {
         (self.0 / HOLES_PER_STEP).into()
@@ -98,9 +105,20 @@ impl OffsetNumberings {
         self.added_for(self.of_all_lanes())
     }
 
+    /// For the cluster's last restore, and for the lane's last overrule since. Each is zero if there has been none, and rises
+    /// with every one. An overrule or a restore by release 0.6.0 does not count.
+    pub fn rollbacks(&self, lane: Lane) -> Rollbacks {
+        let lane = self.of_lane(lane);
+        let overrule = if lane.steps() > 0 { self.added_for(lane) } else { 0 };
+        Rollbacks { restore: self.added_for(LaneNumbering::default()), overrule }
+    }
+
+    fn of_lane(&self, lane: Lane) -> LaneNumbering {
+        LaneNumbering(self.lanes.get(usize::from(lane.0)).copied().unwrap_or(0))
+    }
+
     pub fn of(&self, scope: OffsetScope, origin: Origin) -> OffsetNumbering {
-        let of_lane = |lane: Lane| LaneNumbering(self.lanes.get(usize::from(lane.0)).copied().unwrap_or(0));
-        let lane = scope.lane.map_or_else(|| self.of_all_lanes(), of_lane);
+        let lane = scope.lane.map_or_else(|| self.of_all_lanes(), |lane| self.of_lane(lane));
         let (added, incarnations) = (self.added_for(lane), scope.incarnations * OFFSET_STEP);
         let deleted_below = if added == 0 { incarnations } else { 0 };
         // Another restore from the same backup may have begun only a little higher.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sennit_wire::{OffsetNumbering, OffsetScope, ShardSet};
+use sennit_wire::{OffsetNumbering, OffsetScope, Rollbacks, Shard, ShardSet};
 
 use super::despite_trims;
 use crate::machine::{FindTopics, offset_scope};
@@ -14,6 +14,14 @@ impl Client {
     #[doc(hidden)]
     pub fn offset_numbering(&self, sets: &[ShardSet], topics: &[Topic]) -> OffsetNumbering {
         self.numbering_of(offset_scope(self.cluster().layout().of(self.origin()), sets, topics))
+    }
+
+    /// What may have taken the shard back to an earlier time, as far as the client has heard.
+    #[doc(hidden)]
+    pub fn rollbacks_of(&self, shard: Shard) -> Rollbacks {
+        let scope = offset_scope(self.cluster().layout().of(self.origin()), &[shard.into()], []);
+        let lane = scope.lane.expect("one shard has a lane");
+        self.shared().state.lock().machine.routes().numberings.rollbacks(lane)
     }
 
     /// How long ago the client heard of the region's newest overrule or restore.

@@ -51,7 +51,9 @@ struct Progress {
     is_fenced: bool,
     /// How many of the [reader's losses](ShardReader::losses_passed) the state has.
     losses_noted: u32,
-    /// As of its last snapshot, or of a load that met no loss.
+    /// It has heard of an overrule or a restore that no record told of.
+    has_found_rollback: bool,
+    /// As of its last snapshot, or of a load that found no loss.
     losses_at_snapshot: Losses,
 }
 
@@ -79,9 +81,11 @@ impl Log {
             state: Mutex::default(),
         };
         log.catch_up().await?;
-        if log.progress.lock().losses_noted == 0 {
-            let losses = log.state().losses().clone();
-            log.progress.lock().losses_at_snapshot = losses;
+        {
+            let mut progress = log.progress.lock();
+            if progress.losses_noted == 0 && !progress.has_found_rollback {
+                progress.losses_at_snapshot = log.state().losses().clone();
+            }
         }
         Ok(log)
     }
@@ -106,7 +110,10 @@ impl Log {
     }
 
     fn note_losses(&self, passed: u32) {
+        // A node tells of a rollback before it gives any record from after it.
+        let rollbacks = self.client().rollbacks_of(self.shard);
         let mut progress = self.progress.lock();
+        progress.has_found_rollback |= self.state().note_rollbacks(rollbacks, self.client().origin());
         if passed > progress.losses_noted {
             progress.losses_noted = passed;
             self.state().note_loss(self.client().origin());

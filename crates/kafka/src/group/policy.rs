@@ -7,7 +7,8 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
-use sennit::{Client, TopicError};
+use sennit::kafka_groups::CONSOLE_PREFIX;
+use sennit::{AppendError, Client, ReadError, Shard, TopicError};
 
 use super::coordinators::prepare_topic;
 use super::filter::group_named_by;
@@ -16,6 +17,9 @@ use super::stored::Record;
 use super::streams::is_seized;
 use super::{SHARDS, TOPIC, check_name, shard_numbered, shard_of};
 use crate::failure::Failure;
+
+/// For an operator's change that coordinators keep overtaking.
+const MAX_ATTEMPTS: usize = 8;
 
 /// The records that a group has committed, and that lie beyond the offset at which it would resume.
 #[derive(Clone, Copy)]
@@ -45,8 +49,13 @@ impl<'a> Policy<'a> {
             group,
             is_filtered: client_id.and_then(group_named_by) == Some(group),
             accepts_repeats: was_forced || state.accepts_repeats(group),
-            may_have_lost_commits: state.losses().may_affect(stored),
+            may_have_lost_commits: state.losses().may_affect(stored) && !group.starts_with(CONSOLE_PREFIX),
         }
+    }
+
+    /// Whether it would be refused an offset that has [known](Repeats::Known) repeats.
+    pub fn minds_repeats(self) -> bool {
+        !self.accepts_repeats && !self.is_filtered
     }
 
     pub fn refusal_of(self, repeats: Repeats) -> Option<Failure> {
@@ -73,9 +82,9 @@ impl<'a> Policy<'a> {
     pub fn refusal_without_commit(self) -> Option<Failure> {
         self.may_have_lost_commits.then(|| {
             let reason = format!(
-                "the group {} may have had a commit among lost records; set its offsets with `kafka-consumer-groups \
-                 --reset-offsets`, or delete it, or let every group follow its auto.offset.reset with \
-                 `sennit group forget-loss --kafka`; then restart its consumers",
+                "the group {} may have had a commit among lost records, or one that an overrule or a restore undid; set \
+                 its offsets with `kafka-consumer-groups --reset-offsets`, or delete it, or let every group follow its \
+                 auto.offset.reset with `sennit group forget-loss --kafka`; then restart its consumers",
                 self.group
             );
             Failure::new(ResponseError::PolicyViolation, reason)
@@ -88,10 +97,9 @@ impl<'a> Policy<'a> {
 pub async fn set_accepts_repeats(client: &Client, name: &str, are_accepted: bool) -> Result<()> {
     check_name(name)?;
     prepare_topic(client).await?;
-    let log = Log::visit(client, shard_of(name)).await?;
-    let read = log.renew().await?;
-    let mark = Record::Repeats { name: name.into(), version: log.next_version(0), are_accepted };
-    log.append_leased(&read, vec![mark]).await
+    let mark =
+        |log: &Log| Some(Record::Repeats { name: name.into(), version: log.next_version(0), are_accepted });
+    amend(client, shard_of(name), mark).await.map(drop)
 }
 
 /// What [`set_accepts_repeats`] last said, as far as this region has heard.
@@ -107,17 +115,36 @@ pub async fn accepts_repeats(client: &Client, name: &str) -> Result<bool> {
 /// Returns whether there was such a loss. The token must grant reading and appending to `_kafka.groups`.
 pub async fn forget_losses(client: &Client) -> Result<bool> {
     match client.topic(TOPIC).await {
-        Err(TopicError::Unknown(_)) => return Ok(false),
-        found => found?,
-    };
-    let forget = async |number| {
-        let log = Log::visit(client, shard_numbered(number)).await?;
+        Err(TopicError::Unknown(_)) if client.overrule_mark() == 0 => return Ok(false),
+        // A rollback may have taken the topic too.
+        Err(TopicError::Unknown(_)) => prepare_topic(client).await?,
+        found => _ = found?,
+    }
+    let forget = |log: &Log| {
         let losses = log.state().losses().clone();
-        if !losses.may_affect(None) {
-            return anyhow::Ok(false);
-        }
-        log.append_leased(&log.renew().await?, vec![Record::Losses(losses.forgotten())]).await?;
-        Ok(true)
+        losses.may_affect(None).then(|| Record::Losses(losses.forgotten()))
     };
-    Ok(try_join_all((0..SHARDS).map(forget)).await?.contains(&true))
+    let outcomes = try_join_all((0..SHARDS).map(|number| amend(client, shard_numbered(number), forget)));
+    Ok(outcomes.await?.contains(&true))
+}
+
+/// Logs the record that `decide` gives for the shard's state, and returns whether it gave one. It begins again if a
+/// coordinator takes the shard or trims it meanwhile, as each does just after a loss.
+async fn amend(client: &Client, shard: Shard, decide: impl Fn(&Log) -> Option<Record>) -> Result<bool> {
+    let attempt = async || {
+        let log = Log::visit(client, shard).await?;
+        let Some(record) = decide(&log) else { return Ok(false) };
+        log.append_leased(&log.renew().await?, vec![record]).await.map(|()| true)
+    };
+    let is_overtaken = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(ReadError::Trimmed { .. }))
+            || error.downcast_ref().is_some_and(AppendError::is_definite)
+    };
+    for _ in 1..MAX_ATTEMPTS {
+        match attempt().await {
+            Err(error) if is_overtaken(&error) => {}
+            outcome => return outcome,
+        }
+    }
+    attempt().await
 }

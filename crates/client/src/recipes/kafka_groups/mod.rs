@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// `kafka-console-consumer` makes up such a name for each run, and commits nothing under it.
-const CONSOLE_PREFIX: &str = "console-consumer-";
+pub const CONSOLE_PREFIX: &str = "console-consumer-";
 
 /// Reads one shard of that log. Its coordinator replaces old records by writing them again, and then trims them.
 pub struct ShardReader {
@@ -143,7 +143,7 @@ impl ShardReader {
 
 impl Client {
     /// Moves the bookmark back to the commits of each Kafka group that is behind it, and returns their names.
-    /// While [lost commits](losses) are in doubt, that is the beginning, under the name of the groups' topic.
+    /// While [damage](losses) may have taken commits, that is the beginning, under the name of the groups' topic.
     pub(crate) async fn rewind_to_kafka_groups(
         &self,
         bookmark: &mut Bookmark,
@@ -233,5 +233,5 @@ async fn load(session: &Session, shard: Shard) -> Result<Loaded, ReadError> {
     };
     let mut reader = ShardReader::open(session, shard).await?;
     reader.catch_up(merge).await?;
-    Ok(Loaded { groups, may_have_lost_commits: reader.losses_passed() > 0 || losses.may_affect(None) })
+    Ok(Loaded { groups, may_have_lost_commits: reader.losses_passed() > 0 || losses.holds_trims() })
 }

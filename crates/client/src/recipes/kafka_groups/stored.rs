@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::machine::Claim;
 use crate::{Bookmark, Origin};
 use bytes::Bytes;
-use sennit_wire::{Trailing, Wire};
+use sennit_wire::{PerOrigin, Trailing, Wire};
 
 use super::losses::Losses;
 use super::overruled::Overruled;
@@ -85,7 +85,8 @@ pub struct Commit {
     /// It holds only in the region that committed it.
     pub offset: u64,
     pub metadata: String,
-    /// The same place for any region, encoded. None if the partition had no such offset.
+    /// The same place for any region, encoded. None if the partition had no such offset. It has `delivered` stamps only
+    /// if it [may be ahead](Self::may_be_ahead) of the offset.
     pub bookmark: Option<Bytes>,
 }
 
@@ -188,6 +189,16 @@ impl Stored {
 impl Commit {
     pub fn decode_bookmark(&self) -> Option<Bookmark> {
         Bookmark::from_bytes(self.bookmark.clone()?).ok()
+    }
+
+    /// Whether the bookmark may also cover records beyond the offset, which the group had in another region.
+    pub fn may_be_ahead(&self) -> bool {
+        self.decode_bookmark().is_some_and(|it| it.context().seen != PerOrigin::default())
+    }
+
+    /// kafkajs commits -1 and -2 for "the end" and "the beginning". Those mean the same in every numbering.
+    pub fn is_negative(&self) -> bool {
+        (self.offset as i64) < 0
     }
 
     pub fn bytes(&self, (topic, _): &PartitionName) -> usize {
