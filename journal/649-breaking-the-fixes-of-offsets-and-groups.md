@@ -43,6 +43,8 @@ To count repeats at every `OffsetFetch` would make each depend on its partition'
 | A group that changes region eight times while both write, among splits and restarts, with and without its `client.id` | With the fixes above, nothing committed came again, and nothing was skipped. |
 | A Kafka group's move that waited 26 s for a dead member, with a live one in the old home | The old home did not take it back. |
 | Five clients, Streams and Connect in a second region | They produced, consumed and resumed. |
+| `kafka-consumer-groups` there | It showed the same lag in both regions, and made five kinds of reset. |
+| About 20 of the older scripts of groups, overrules and restores | They passed, but for those named below. |
 
 **`testing/audit/kafka_clients.py` failed, with seed 1.** Its three Kafka groups lacked 39,000 to 64,000 of 92,000 records at its deadline. Its checks of offsets, order and native groups passed.
 It had twelve nodes on four shared cores, at a load of about 100. The groups were probably only behind: one's commits were still 37,000 from the end. That was not proved, and the run was not repeated.
@@ -59,8 +61,8 @@ BUG-4184's fix changed one script. In `a_running_kafka_consumer_skips_after_an_o
 
 ## Not checked
 
-- Lag tools in a second region, beyond librdkafka's list of a group's commits. Lost commits in two regions. BUG-3057 under faults beyond its scripts.
-- Most of the Kafka scripts in `testing/reproductions`. Others that use `sennit init` for several regions may lack `--region`, as the upgrade's did.
+- Lag tools other than Kafka's own. Lost commits in two regions. BUG-3057 under faults beyond its scripts.
+- Most of the Kafka scripts in `testing/reproductions`. Others that use `sennit init` for several regions may lack `--region`, as the upgrade's did. Others may commit a bare count in a second region, as `deleting_a_group_brings_back_a_losers_changelog.py` did. Those two are mended.
 - The second overrule of `an_upgrade_keeps_the_offsets_since_an_overrule.py`. Its set-up failed, since another lane had lost every replica too.
 - A search by time that lands just after an overrule's gap still fails with `CORRUPT_MESSAGE`, as it does after any lost record. A merged topic that the upgrade renumbers refuses its old offsets. From reading, both are refusals, and neither a wrong answer.
 - Nobody else has checked these fixes, and they have no planted bugs.

@@ -55,7 +55,7 @@ class Instance:
         """It has now counted so many records."""
         self.kafka.send(LOG, [count])
         with self.lock:
-            answer = self.wire.call(8, 2, self.who + struct.pack(">q", -1), "in", struct.pack(">iqh", 0, count, 0))
+            answer = self.wire.call(8, 2, self.who + struct.pack(">q", -1), "in", struct.pack(">iqh", 0, self.kafka.first_offset + count, 0))
         assert not any(answer), answer
 
     def leave(self):
