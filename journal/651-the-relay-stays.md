@@ -24,7 +24,7 @@ The figures are counted, and not measured. A node sees the load of only the lane
 A hot shard is also relayed as before, even on links that could do without.
 The last option was built, with a script that counts relayed records with three busy lanes and with two.
 
-## What it gained: nothing
+## What it gained
 
 Three regions of three nodes ran on one 32-core VM, with three lanes, on tmpfs, for 4 s a run, in turn. The other speed work was in both programs.
 
@@ -34,7 +34,14 @@ Three regions of three nodes ran on one 32-core VM, with three lanes, on tmpfs, 
 | No relay among equal heads | 10.53, 10.42 | 12.2, 12.2 | 15.5, 14.8, 16.3 | 53, 28, fell behind |
 
 An earlier series, which changed this and [the threads' priority](652-background-threads-give-way.md) together, went the other way: 10.39 and 10.29 cores with p99 13.2 and 12.4 became 9.99 and 9.97 with 11.7 and 11.6.
-So the difference may be noise, and a rule that shows no gain is not worth its state.
+It was reverted on those figures. A last series, at 2.5 million, then showed a small trade:
+
+| | Cores | Append p99, ms | Local delivery p50, ms |
+|---|---|---|---|
+| The relay as before | 13.46, 13.37, 13.45 | 15.7, 15.2, 14.8 | 23, 22, 22 |
+| No relay among equal heads | 13.89, 13.71, 13.55 | 15.4, 14.8, 14.7 | 21, 20, 19 |
+
+That is 0.3 ms of p99 and 2 ms of local delivery, for 2% more CPU. Near full load CPU is what is short, so the relay stays.
 
 **The wrong guess** was that the prototype's 3 to 4 ms would carry over. Its sends made no copy. Here the head copies each record to two sockets in turn, which may cost what the hop saves. That was not traced.
 Try it again with sends that make no copy, or on separate machines, where a hop takes milliseconds.

@@ -1,4 +1,4 @@
-# Background threads that give way gain too little
+# Background threads that give way gain nothing
 
 2027-01-10. Status: built and timed, and not in use.
 
@@ -24,5 +24,7 @@ Three regions of three nodes ran on one 32-core VM, with three lanes, on tmpfs, 
 | Without | 10.54, 10.16 | 13.1, 12.4 | 15.0, 16.4, 16.1 | 28, fell behind, fell behind |
 | With | 10.53, 10.42 | 12.2, 12.2 | 15.5, 14.8, 16.3 | 53, 28, fell behind |
 
-It gains 0.2 to 0.9 ms at 2 million, which is about what runs differ by. At 3 million the machine is full, and the runs decide nothing. In an earlier series there, remote p99 was 226 to 346 ms with it.
-That is too little for a change in how every node is scheduled.
+That looked like a gain of 0.2 to 0.9 ms at 2 million, but it did not repeat. At 2.5 million, p99 was 15.4, 14.8 and 14.7 without it, and 16.3, 15.3 and 15.0 with it.
+At 3 million the machine is full, and the runs decide nothing. In an earlier series there, remote p99 was 226 to 346 ms with it.
+
+**The wrong guess** was that a later turn would do what a lower weight did. The kernel also counts a CPU that runs only `SCHED_IDLE` threads as free when it places a waking one, which may be where the prototype's gain came from. That was not traced.
