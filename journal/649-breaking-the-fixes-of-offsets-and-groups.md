@@ -12,7 +12,7 @@
 | [4182](bug-4182-trimmed-records-counted-as-repeats.md) | Trimmed records counted as repeats | The refusal of repeats |
 | [4183](bug-4183-a-filtered-commit-hid-the-repeats-that-were-left.md) | A filtered commit let others repeat records | Left by 605 |
 | [4184](bug-4184-a-rollback-made-a-kafka-group-skip.md) | An overrule or a restore undid a group's only commit | Left by 605 |
-| [4185](bug-4185-a-numbered-shard-takes-another-regions-offset.md), open | Numbered shards take another region's offset | Left by 600 |
+| [4185](bug-4185-a-numbered-shard-takes-another-regions-offset.md), since fixed | Numbered shards take another region's offset | Left by 600 |
 
 The first three have one cause. Clients make offsets up, by arithmetic or as markers, and the design reckoned only with those that a broker had given.
 

@@ -47,6 +47,8 @@ pub struct OffsetNumberings {
     pub restored: RestoredNumbering,
     /// Each [`LaneNumbering`], indexed by lane. The epoch lane has no shards, so it has none, or zero.
     pub lanes: Vec<u32>,
+    /// Whether the region's numbered shards are numbered apart from other regions'. An older region's readers hold offsets from 0.
+    pub has_shards_apart: bool,
 }
 
 /// What is numbered: one shard, or the merged order of several.
@@ -58,6 +60,8 @@ pub struct OffsetScope {
     pub incarnations: u64,
     /// Whether any of its topics [is numbered apart](crate::TopicDefinition::is_numbered_apart).
     pub is_apart: bool,
+    /// Whether any of its shards belongs to no topic.
+    pub has_numbered_shards: bool,
 }
 
 /// The numbering that a scope has in one region.
@@ -123,7 +127,7 @@ impl OffsetNumberings {
         let deleted_below = if added == 0 { incarnations } else { 0 };
         // Another restore from the same backup may have begun only a little higher.
         let slack = if self.restored == RestoredNumbering::default() { HOLE_WIDTH / 2 } else { 0 };
-        if scope.is_apart || added > 0 {
+        if scope.is_apart || (scope.has_numbered_shards && self.has_shards_apart) || added > 0 {
             let first = added + incarnations + u64::from(origin.0) * REGION_SPAN;
             OffsetNumbering { first, first_for_kafka: first, deleted_below, slack }
         } else {
@@ -172,7 +176,7 @@ mod tests {
 
     fn restored(backup: &OffsetNumberings, after_minutes: u64) -> OffsetNumberings {
         let restored = backup.next_for_restore(NOW_MS + after_minutes * 60_000);
-        OffsetNumberings { restored, lanes: vec![0; 2] }
+        OffsetNumberings { restored, ..founded() }
     }
 
     fn founded() -> OffsetNumberings {
@@ -195,7 +199,8 @@ mod tests {
         ];
         for lane in [Some(Lane(0)), None] {
             let in_region = |origin| {
-                let scope = |incarnations| OffsetScope { lane, incarnations, is_apart: true };
+                let scope =
+                    |incarnations| OffsetScope { lane, incarnations, is_apart: true, ..Default::default() };
                 history.iter().map(move |(it, incarnations)| it.of(scope(*incarnations), Origin(origin)))
             };
             assert!(in_region(0).is_sorted_by(|one, next| one.first + ENTRIES < next.first));
@@ -227,7 +232,7 @@ mod tests {
     fn an_older_topic_keeps_the_offsets_that_it_had_since_its_last_overrule() {
         let old = OffsetNumberings { lanes: vec![2, 1], ..founded() };
         let firsts = |of: &OffsetNumberings, lane| {
-            let it = of.of(OffsetScope { lane, incarnations: 1, is_apart: false }, Origin(1));
+            let it = of.of(OffsetScope { lane, incarnations: 1, ..Default::default() }, Origin(1));
             (it.first, it.first_for_kafka)
         };
         assert_eq!(firsts(&old, Some(Lane(0))), (0, (1 << 43) + (2 << 36)));

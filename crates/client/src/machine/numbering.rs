@@ -12,7 +12,8 @@ pub(crate) fn offset_scope<'a>(
     topics: impl IntoIterator<Item = &'a Topic>,
 ) -> OffsetScope {
     let lane = if let [ShardSet::One(shard)] = sets { Some(layout.lane_of(*shard)) } else { None };
-    let mut scope = OffsetScope { lane, ..OffsetScope::default() };
+    let has_numbered_shards = sets.iter().any(|set| set.range().0.topic().is_none());
+    let mut scope = OffsetScope { lane, has_numbered_shards, ..OffsetScope::default() };
     for topic in topics {
         scope.incarnations += u64::from(topic.incarnation());
         scope.is_apart |= topic.listing.definition.is_numbered_apart;

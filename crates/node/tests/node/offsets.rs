@@ -48,14 +48,14 @@ async fn entries_that_are_kept_before_erased_ones_are_numbered_after_those() {
     }
 }
 
+/// BUG-4185.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "open bug: BUG-4185"]
-#[should_panic(expected = "far took east's offset")]
-async fn open_bug_a_numbered_shard_refuses_another_regions_offset() {
+async fn a_numbered_shard_refuses_another_regions_offset() {
     let fixture = Fixture::plain(&[("east", 1), ("far", 1)]).started();
     let (east, far) = (fixture.client("east", "").await.session(), fixture.client("far", "").await.session());
     east.append(0, "first").await.unwrap();
     let offset = east.end_offset([0]).await.unwrap();
     far.append(0, "concurrent").await.unwrap();
-    assert!(far.read([0], Start::Offset(offset), Until::End).await.is_err(), "far took east's offset");
+    let refusal = far.read([0], Start::Offset(offset), Until::End).await.err();
+    assert!(matches!(refusal, Some(sennit::ReadError::ForeignOffset { .. })), "far took east's offset");
 }

@@ -278,6 +278,9 @@ pub(crate) struct ClusterMap {
     /// A region that is added to a restored cluster takes it from the others.
     #[wire(since = 8)]
     pub restored_numbering: RestoredNumbering,
+    /// Set as the region is founded, when no reader can hold an offset of its numbered shards.
+    #[wire(since = 8)]
+    pub has_shards_apart: bool,
 }
 
 /// Who decided to go on without a node.
@@ -443,7 +446,7 @@ impl ClusterMap {
             lanes.resize(lane.0.into(), 0);
             lanes.push(placement.numbering);
         }
-        OffsetNumberings { restored: self.restored_numbering, lanes }
+        OffsetNumberings { restored: self.restored_numbering, lanes, has_shards_apart: self.has_shards_apart }
     }
 
     /// N4: gives a new numbering to every offset that an overrule of the lane may change. The epoch lane orders the other
