@@ -1330,8 +1330,9 @@ fn shipping_goes_on_past_an_accepted_loss() {
         let process = world.new_process(region);
         let session = process.client().session();
         world.block_on(&process, async move {
-            assert_eq!(session.offset_of([0], stamp).await, Ok(Some(510)));
-            let mut reader = session.read([0], Start::Offset(510), Until::End).await.unwrap();
+            let offset = crate::offsets::base_of(region) + 510;
+            assert_eq!(session.offset_of([0], stamp).await, Ok(Some(offset)));
+            let mut reader = session.read([0], Start::Offset(offset), Until::End).await.unwrap();
             assert_eq!(reader.next().await.unwrap().unwrap().stamp, stamp);
         });
     }
@@ -2347,7 +2348,7 @@ fn accepted_damage_outlasts_a_power_cut_and_shifts_no_offset() {
         let session = process.client().session();
         assert_eq!(
             world.block_on(&process, async move { session.end_offset([0]).await }),
-            Ok(2),
+            Ok(crate::offsets::base_of(region) + 2),
             "in {region}"
         );
     }

@@ -11,6 +11,11 @@ const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
 const SECOND: Duration = Duration::from_secs(1);
 
+/// Where the region's offsets begin, until an overrule or a restore.
+pub fn base_of(region: Origin) -> u64 {
+    u64::from(region.0) << 39
+}
+
 /// Every region writes the first two, one region the third, and the fourth is written only at first.
 const SHARDS: [u32; 4] = [0, 1, 2, 3];
 
@@ -59,8 +64,8 @@ async fn compare(session: &Session, shard: u32, order: &[Stamp]) -> Offsets {
     }
     for offset in first.checked_sub(1).into_iter().chain([end + 1]) {
         let error = read(session, &[shard], Start::Offset(offset)).await.unwrap_err();
-        // Only a restore moves the base here, and another restore may have given an offset beyond the end.
-        let is_foreign = offset < base || base > 0 && offset > end;
+        // After a restore, another restore may have given an offset beyond the end.
+        let is_foreign = offset < base || base > base_of(session.client().origin()) && offset > end;
         let due = if is_foreign {
             ReadError::ForeignOffset(offset)
         } else {
@@ -188,8 +193,11 @@ fn offsets_outlast_trims_compaction_eviction_and_retention() {
         (0..3).for_each(|_| rig.write());
         rig.check();
         for region in rig.world.regions() {
-            rig.run(region, async |session| {
-                session.trim([0], &session.bookmark_at([0], 100).await.unwrap()).await.unwrap()
+            rig.run(region, async move |session| {
+                session
+                    .trim([0], &session.bookmark_at([0], base_of(region) + 100).await.unwrap())
+                    .await
+                    .unwrap()
             });
         }
         rig.write();
@@ -221,8 +229,8 @@ fn a_region_that_joins_late_counts_the_entries_that_it_never_got() {
     let stamp = rig.run(EAST, async |session| session.append(2, "new").await.unwrap());
     rig.world.run_for(5 * SECOND);
     rig.run(CENTRAL, async move |session| {
-        assert_eq!(session.end_offset([3]).await, Ok(1));
-        assert_eq!(session.offset_of([2], stamp).await, Ok(Some(before[&(EAST, 2)].end)));
+        assert_eq!(session.end_offset([3]).await, Ok(base_of(CENTRAL) + 1));
+        assert_eq!(session.offset_of([2], stamp).await, Ok(Some(base_of(CENTRAL) + before[&(EAST, 2)].end)));
     });
 }
 
@@ -278,7 +286,10 @@ fn another_regions_bookmark_gives_the_first_offset_that_it_does_not_cover() {
             rig.run(EAST, async move |session| session.bookmark_at([0], had as u64).await.unwrap());
         let offset =
             rig.run(CENTRAL, async move |session| session.offset_of_bookmark([0], &bookmark).await.unwrap());
-        assert_eq!(offset as usize, central.iter().take_while(|it| east[..had].contains(it)).count());
+        assert_eq!(
+            (offset - base_of(CENTRAL)) as usize,
+            central.iter().take_while(|it| east[..had].contains(it)).count()
+        );
     }
 }
 
@@ -288,7 +299,7 @@ fn merged_shards_count_an_atomic_entry_once_for_each() {
     (0..2).for_each(|_| rig.write());
     rig.world.run_for(3 * SECOND);
     rig.run(CENTRAL, async |session| {
-        let mut offset = 0;
+        let mut offset = base_of(CENTRAL);
         for entry in read(&session, &SHARDS, Start::Beginning).await.unwrap().0 {
             assert_eq!(session.offset_of(SHARDS, entry.stamp).await, Ok(Some(offset)));
             offset += entry.shards().len() as u64;
