@@ -144,6 +144,13 @@ Older entries use earlier words:
 | 495 | [The cost that does not follow the bytes](495-the-cost-that-does-not-follow-the-bytes.md) | In use |
 | 500 | [What a byte meets between the socket and the disk](500-what-a-byte-meets.md) | In use |
 | 280 | [A link measures itself, and keeps a fixed number of connections](280-a-link-measures-itself.md) | In use |
+| 650 | [Sockets on short paths: no BBR, no striping, and fewer copies and grants](650-sockets-on-short-paths.md) | In use |
+| 651 | [The relay stays, even among equally busy heads](651-the-relay-stays.md) | Not kept |
+| 652 | [Background threads that give way gain nothing](652-background-threads-give-way.md) | Not kept |
+| 656 | [Writing the log from the records](656-writing-the-log-in-place.md) | In use |
+| 657 | [More spare segments, and records aligned in frames](657-spare-segments-and-aligned-frames.md) | Not kept |
+| 662 | [A record summarizes its entries](662-a-record-summarizes-its-entries.md) | In use |
+| 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
 
 ## Reading
 
@@ -164,6 +171,9 @@ Older entries use earlier words:
 | 511 | [Reads give way while cores are short](511-reads-give-way-while-cores-are-short.md) | Not kept |
 | 512 | [A sweep of readers' number, width and clients](512-a-sweep-of-readers.md) | A measurement |
 | 615 | [A lease on reads](615-a-lease-on-reads.md) | In use |
+| 653 | [Pages as slices](653-pages-as-slices.md) | In use |
+| 654 | [Heavy readers move to another thread](654-heavy-readers-move.md) | In use |
+| 655 | [Prefetching in the SDK and the benchmark's tails](655-prefetching-in-the-sdk.md) | In use |
 
 ## Storage, history and repair
 
@@ -324,6 +334,9 @@ Older entries use earlier words:
 | 640 | [Mending the benchmark](640-mending-the-benchmark.md) | In use |
 | 645 | [Repair leaves `ship`](645-repair-leaves-ship.md) | In use |
 | 646 | [One interface for the layout](646-one-interface-for-the-layout.md) | In use |
+| 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
+| 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
+| 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |
 
 ## Baselines
 

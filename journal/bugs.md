@@ -552,6 +552,17 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4122](bug-4122-a-commit-covered-an-entry-whose-handler-had-failed.md) | medium | fixed | A commit covered an entry on which the application had failed |
 | [4123](bug-4123-the-sample-ledger-trimmed-its-history.md) | medium | fixed | The sample ledger trimmed its own history |
 | [4140](bug-4140-a-survey-refused-a-retention-that-came-ahead.md) | test | fixed | A lifetime's survey refused a retention that came ahead of the log |
+| [4145](bug-4145-oldest-skipped-past-a-trim.md) | high | fixed | A read from `oldest` skipped entries beyond a trim that came from another region |
+| [4150](bug-4150-an-overrule-marked-only-known-topics.md) | critical | fixed | An overrule marked only the topics that its lane remembered |
+| [4151](bug-4151-a-gap-hid-a-topics-size.md) | medium | fixed | A gap hid a topic's size |
+| [4180](bug-4180-kafkajs-could-not-leave-an-offset-that-was-out-of-range.md) | high | fixed | Kafkajs could not leave an offset that was out of range |
+| [4181](bug-4181-a-commit-of-0-was-below-the-oldest-offset.md) | critical | fixed | A commit of 0 was below the oldest offset |
+| [4182](bug-4182-trimmed-records-counted-as-repeats.md) | high | fixed | Trimmed records counted as repeats |
+| [4183](bug-4183-a-filtered-commit-hid-the-repeats-that-were-left.md) | critical | fixed | A filtered commit hid the repeats that were left |
+| [4184](bug-4184-a-rollback-made-a-kafka-group-skip.md) | critical | fixed | A rollback made a Kafka group skip |
+| [4185](bug-4185-a-numbered-shard-takes-another-regions-offset.md) | critical | fixed | A numbered shard takes another region's offset |
+| [4186](bug-4186-asking-for-the-last-records-of-a-short-partition-failed.md) | high | fixed | Asking for the last records of a short partition failed |
+| [4200](bug-4200-a-bare-prefix-was-given-its-whole-frame.md) | low | fixed | A bare prefix was given its whole frame |
 
 <!-- end -->
 

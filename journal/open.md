@@ -5,15 +5,15 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.6.0
 
-No known bug loses data or gives a wrong answer under default settings. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
+No open bug loses data or gives a wrong answer. But the lines below on offsets, gaps, `oldest` and homes have corners where one is still possible. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
 
 These are what the fixes leave:
 
-- **Offsets** ([600](600-numberings-of-offsets.md)). Numbered shards, and topics from before format 8, begin at 0 in every region until their next overrule or restore, so another region's offset is not refused there.
+- **Offsets** ([600](600-numberings-of-offsets.md)). Topics and regions from before format 8 keep their offsets, which begin at 0 in every region until their next overrule or restore, so another region's offset is not refused there.
   Putting all of a region's disks back to snapshots begins no new numbering. Two restores from one backup are kept apart only by the clock.
 - **For lanes that split,** a child must copy its parent's `Placement::numbering`. A value below 128 is 0.6.0's count of holes, which `OffsetNumberings::of_all_lanes` adds up, so a copy must not count twice.
 - **Kafka's groups** ([605](605-refusing-a-kafka-group-its-place.md)). `group move` to the region that already has a group does not reserve it. No test has a slow move of a Kafka group, or lost commits in two regions.
-- **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, an overruled lane marks only the topics that it knows. A loss by `admin exclude` alone leaves no gap. No seed overrules a lane that has shards.
+- **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap. No seed overrules a lane that has shards.
 - **`oldest`** ([621](621-oldest-fails-rather-than-leave-a-hole.md)) can fail in an added or restored region until its own retention passes the holes. It checks tombstones for each shard alone, and a reader that resumes from its bookmark does not check.
 - That two full regions cannot wait for each other's retention is from reading, for disks of like sizes ([620](620-retention-takes-only-a-prefix.md)).
 - An object that the bucket cannot read, and that no disk has, stops its stream's scrub until an operator deletes it (BUG-4080). No test deletes one so.
@@ -23,8 +23,21 @@ These are what the fixes leave:
 - The controller still lowers `min_replicas` to the size of a smaller region. Only the simulator reaches that (BUG-4120).
 - A lost region's change of retention can outlive its earlier change of configs, and the seeds of lifetimes now allow that (BUG-4140).
 - `test_a_backlog_wider_than_the_brokers_memory…` waits for a passing peak, and has missed it on 0.6.0 and since. It is not traced.
-- Most of the fixes' new planted bugs apply, and have not been run.
+- After an overrule of the epoch lane, which loses no commit, Kafka partitions with no commit are refused too ([649](649-breaking-the-fixes-of-offsets-and-groups.md)).
+- From reading: in a second region, Streams reckons a new instance to lag by 2^39, and so moves stateful tasks late. Its admin client lacks the group's `client.id`, so it can be refused the commits after a move.
+- On a lone survivor, `admin exclude` exits with 1 after 30 s, though it took effect. A trim of `_home.TOPIC` stops new replicas' updates until it is deleted ([648](648-testing-the-native-fixes.md)).
+- If `retain_bytes` keeps less than `upload_after` of the log, a backup can have no consistent point though its busy lanes are uploaded, since the epoch lane waits for its period.
+- **No independent test has run the fixes of BUG-4145, 4150, 4151 and 4180 to 4186.** The planted bugs of 4040, 4100 to 4105, 4121, 4122 and 4150 have not been run, or only by their authors.
+- **The audit's `kafka_clients` has no verdict on this code.** Its one run, on starved cores, ended with groups 39,000 to 64,000 records behind. A skip was not ruled out, so run it on a quiet machine. Most of `testing/reproductions/list.txt` has not run since the rigs changed.
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
+
+The fast path has steps left:
+
+- **Not built:** sends with no copy, compressed chunks, and lanes that split. [646](646-one-interface-for-the-layout.md) lists what a split must change, and [662](662-a-record-summarizes-its-entries.md) who still walks entries.
+- CUBIC and the exemption from striping have not run between separate machines, and Reno has not run at all. A path under 1 ms whose connections are capped above 128 MB/s gets one connection's worth ([650](650-sockets-on-short-paths.md)).
+- Writing in place has not been timed on NVMe, nor in the main job on a real disk with records of 64 KiB or more ([656](656-writing-the-log-in-place.md)).
+- A read's own pages get no derived sums, and pin whole records while their reader stalls. No test moves a striped connection between threads ([653](653-pages-as-slices.md), [654](654-heavy-readers-move.md)).
+- Overload still collapses a cluster of small clients, and two overloaded runs were killed, probably for memory ([640](640-mending-the-benchmark.md)).
 
 ## From 0.5.0 to 0.6.0
 
@@ -253,7 +266,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](audits-before-0.5.md#version-030)).
 - In two of its runs, a heal delivered a few entries to one region and then none for over a second, while another was on time. That may be Sennit's fault, and the cause is not known.
-- No test fails if a real node stops sending large pages in parts, or interleaves two cursors' parts on a real socket. The client sets no limit on a page that it puts together.
+- The client sets no limit on a page that it puts together.
 - In that audit, two of the 31 checks of `applications_retained` were stopped unfinished. Judging its 40 million deliveries takes over an hour.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
