@@ -53,7 +53,7 @@ impl ChunksBuilder {
 impl Record {
     /// A gap record is never bundled with others.
     pub fn is_gap(&self) -> bool {
-        if self.is_original() {
+        if !self.may_have_tombstones() {
             return false;
         }
         let range = self.find_chunks(&[Shard::ADMISSIONS]).next();

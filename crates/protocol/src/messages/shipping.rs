@@ -28,8 +28,6 @@ pub enum ShippingMessage {
         from: Index,
         region_uuids: Box<RegionUuids>,
         records: Vec<Record>,
-        /// Whether all are [original](Record::is_original), which spares the receiver a walk over their entries.
-        are_original: bool,
     },
     /// Everything before `next` has been sent. It follows the records, so any that have not come are lost.
     Sent {

@@ -89,10 +89,7 @@ impl ShippingInputs<'_> {
                 }
             }
             ShippingMessage::Grant(grant) => senders.handle_grant(ctx.now, from, grant),
-            ShippingMessage::Records { feed, feed_id, from: index, region_uuids, records, are_original } => {
-                if are_original {
-                    records.iter().for_each(sennit_wire::Record::mark_original);
-                }
+            ShippingMessage::Records { feed, feed_id, from: index, region_uuids, records } => {
                 ctx.flow.interval.record_background(ctx.now);
                 mirrors.handle_records(ctx, region, (feed, feed_id, index), &region_uuids, records)
             }

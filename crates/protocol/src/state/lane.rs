@@ -187,9 +187,12 @@ pub(crate) enum Change {
     #[wire(tag = 42)]
     SweepProducers { now_ms: u64 },
     /// The last change of a record that can be applied without its entries. It holds the
-    /// [checksum of what totals need](Record::build_with_outline_sum).
+    /// [checksum of what totals need](sennit_wire::Extras::outline_sum).
     #[wire(tag = 61)]
     OutlineSum(Bytes),
+    /// The first change of a record with entries. It is [for the store](sennit_wire::Summary).
+    #[wire(tag = 23, since = 8)]
+    Summary(Bytes),
     /// A writer's name is opened for the first time.
     #[wire(tag = 50)]
     NewName(WriterName),
@@ -305,7 +308,7 @@ impl LaneState {
                 }
                 self.settings = *settings;
             }
-            Change::RivalTopic(_) | Change::OutlineSum(_) => {}
+            Change::RivalTopic(_) | Change::OutlineSum(_) | Change::Summary(_) => {}
             Change::BackupLag { ms } => self.backup_lag_ms = ms,
             Change::Undo(change) => self.apply_to_undo(change),
             Change::Swept(swept) => self.swept = *swept,

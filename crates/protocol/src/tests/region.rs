@@ -38,9 +38,11 @@ fn names(change: &Change) -> Vec<String> {
         Change::Agreements(batch) => {
             batch.changes().map(|it| name(&it.unwrap()).replace("InPlace", "")).collect()
         }
-        Change::Follows(_) | Change::FollowsFurther(..) | Change::OutlineSum(..) | Change::Shared(_) => {
-            Vec::new()
-        }
+        Change::Follows(_)
+        | Change::FollowsFurther(..)
+        | Change::OutlineSum(..)
+        | Change::Summary(_)
+        | Change::Shared(_) => Vec::new(),
         change => vec![name(change)],
     }
 }

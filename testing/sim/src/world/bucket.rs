@@ -232,7 +232,7 @@ impl World {
             read: Mutex::default(),
             deleted: &self.deleted_objects,
         };
-        let done = job.run(&faulty);
+        let done = self.costs.count_walks(|| job.run(&faulty));
         let mut read = faulty.read.into_inner().expect("nothing panicked");
         read.retain(|path| bucket.is_none() && !self.checks.archives.is_harmed(path));
         (done, read)

@@ -3,6 +3,7 @@
 use std::ops::Sub;
 
 use sennit_protocol::Output;
+use sennit_wire::walks;
 
 /// What all the servers have done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,9 +15,17 @@ pub struct Costs {
     /// The writes to sockets that those take: one for each round, peer and channel.
     pub sends: u64,
     pub disk_jobs: u64,
+    /// How many chunks of applications' entries were walked, by the protocol and by jobs for the disk and the bucket.
+    pub walks: u64,
 }
 
 impl Costs {
+    pub(super) fn count_walks<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (before, outcome) = (walks::count(), work());
+        self.walks += walks::count() - before;
+        outcome
+    }
+
     pub(super) fn count_round(&mut self, outputs: &[Output]) {
         let mut connections = Vec::new();
         for output in outputs {
@@ -43,6 +52,7 @@ impl Sub for Costs {
             messages: self.messages - earlier.messages,
             sends: self.sends - earlier.sends,
             disk_jobs: self.disk_jobs - earlier.disk_jobs,
+            walks: self.walks - earlier.walks,
         }
     }
 }

@@ -34,7 +34,7 @@ impl World {
             awaited.extend(tails.filter(|record| self.checks.awaits_sync(id, record)).cloned());
         }
         let watched = Watched { disk: &node.disk, awaited, seen: Mutex::default() };
-        let done = job.run(&watched, &mut self.scratch);
+        let done = self.costs.count_walks(|| job.run(&watched, &mut self.scratch));
         let seen = watched.seen.into_inner().expect("nothing panicked");
         node.written_bytes += seen.bytes;
         seen.synced.iter().for_each(|record| self.checks.record_synced(id, record));

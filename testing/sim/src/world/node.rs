@@ -292,9 +292,11 @@ impl World {
         transcript::take_new_marks();
         trace!("n{id} runs");
         let (cpu, mut events) = (self.shape.limits.cpu, inbox.len() as u32);
-        inbox.drain(..).for_each(|input| server.handle(now, input));
-        server.advance(now);
-        let outputs = Vec::from_iter(std::iter::from_fn(|| server.poll_output()));
+        let outputs = self.costs.count_walks(|| {
+            inbox.drain(..).for_each(|input| server.handle(now, input));
+            server.advance(now);
+            Vec::from_iter(std::iter::from_fn(|| server.poll_output()))
+        });
         self.costs.count_round(&outputs);
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{Costs, Shape, World};
-use sennit_wire::{Lane, Stream};
+use sennit_wire::{LARGE_RECORD_BYTES, Lane, Origin, Stream, walks};
 
 const LANES: u16 = 16;
 const SHARDS: u32 = 64;
@@ -63,7 +63,7 @@ fn judge_after(idle: Duration, region_sizes: &[u16], per_s: u32, appends: u32, l
     // Waiting longer is the easy way to cost less.
     delays.sort_unstable();
     let delivery_p99 = delays[delays.len() * 99 / 100];
-    let Costs { rounds, messages, sends, disk_jobs } = world.costs() - before.0;
+    let Costs { rounds, messages, sends, disk_jobs, .. } = world.costs() - before.0;
     let counts = [rounds, messages, sends, disk_jobs, records(&world) - before.1];
     let counts = counts.map(|count| count * 100 / u64::from(appends));
     let report = format!("rounds, messages, sends, disk jobs and records: {counts:?}, of {limits:?}");
@@ -139,4 +139,56 @@ fn nor_are_many_that_share_connections_and_write_to_every_node() {
         println!("{clients} clients of {sessions_each} sessions waited {each:?} for each");
         assert!(each < world.shape().tuning.round / 2);
     }
+}
+
+/// Appends entries that are too large to be bundled, of which every fifth is on two lanes.
+fn append_large_entries(world: &mut World, region: Origin, count: u32) {
+    let process = world.new_process(region);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        for number in 0..count {
+            let (shard, data) = (number % 5, vec![7; LARGE_RECORD_BYTES]);
+            match shard {
+                0 => drop(session.append_atomic([0, 1], data).await.unwrap()),
+                _ => drop(session.append(shard, data).await.unwrap()),
+            }
+        }
+    });
+    world.run_for(Duration::from_secs(1));
+}
+
+/// A head writes entries and a client reads them. No server walks them to store, copy, recover, upload or serve them.
+#[test]
+fn no_server_walks_the_entries_of_a_record() {
+    let mut shape = Shape::plain(3);
+    shape.storage.cache_bytes = 64 << 10;
+    shape.storage.compact_after = None;
+    shape.storage.has_bucket = true;
+    let mut world = World::healthy(shape);
+    let [east, _, far] = world.regions()[..] else { unreachable!() };
+    let (shards, session) = (Vec::from_iter(0..5), world.new_session(far));
+    let (tail, walks_before) = (world.read(session, &shards, Start::Oldest, Until::Forever), walks::count());
+
+    append_large_entries(&mut world, east, 50);
+    assert_eq!((world.reading(tail).delivered.len(), world.costs().walks), (50, 0), "live");
+    assert!(walks::count() >= walks_before + 50, "the reader's walks are counted");
+
+    world.isolate(far);
+    append_large_entries(&mut world, east, 50);
+    world.mend_all();
+    world.run_until("the backlog", |world| world.reading(tail).delivered.len() == 100);
+    assert_eq!(world.costs().walks, 0, "a backlog from the disk");
+
+    let node = world.nodes_of(east)[0];
+    world.crash(node);
+    append_large_entries(&mut world, east, 50);
+    world.start(node);
+    world.await_health();
+    assert_eq!(world.costs().walks, 0, "a restart and a catch-up");
+
+    assert_eq!((world.replay(east, &shards).len(), world.costs().walks), (150, 0), "a replay");
+    world.run_for(Duration::from_secs(60));
+    assert!(world.paths_of(east).len() > 5);
+    assert_eq!(world.costs().walks, 0, "uploads");
+    world.finish();
 }

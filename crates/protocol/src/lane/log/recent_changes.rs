@@ -28,7 +28,7 @@ pub(crate) struct RecentChanges {
 /// A record that changes a state as this one does. Of its entries, it has only those that a decision needs.
 fn outline(record: &Record) -> Result<Record, Malformed> {
     let (bare, mut changes) = (record.without_entries(), Encoder::default());
-    for change in Change::all_in(record) {
+    for change in Change::all_in(&bare) {
         match change? {
             Change::Agreements(batch) => {
                 Change::Agreements(batch.detached_from(record)?).encode(&mut changes)

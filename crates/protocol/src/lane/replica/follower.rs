@@ -101,7 +101,6 @@ impl Follower {
             let (lane, position) = (log.lane, record.position());
             assert_eq!(position.generation, self.generation, "R2: lane {lane}: a record's writer");
             assert!(committed < position.index, "R5: lane {lane}: {position:?} was committed unsent");
-            record.mark_original();
             if let Some(hops) = replicate.hops.checked_sub(1) {
                 log.send(
                     ctx,
