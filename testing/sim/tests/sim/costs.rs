@@ -187,3 +187,35 @@ fn no_server_walks_the_entries_of_a_record() {
     assert_eq!(world.costs().walks, 0, "uploads");
     world.finish();
 }
+
+/// The lane writes 750 KB in an interval, which is more than one record takes.
+#[test]
+fn a_busy_lane_sends_its_records_once_in_an_interval() {
+    const INTERVALS: usize = 30;
+    let shape = Shape { disk_job: Duration::from_micros(300), clocks_agree: true, ..Shape::of(&[3], 1, 1) };
+    let (interval, mut world) = (shape.tuning.round, World::healthy(shape));
+    let writers = [(); 5].map(|()| world.new_session(world.regions()[0]));
+    let newest = |world: &World| {
+        let servers = world.all_nodes().filter_map(|node| world.server(node));
+        servers.map(|server| server.store().last(Lane(0)).index).max().unwrap()
+    };
+    let mut newest_after_each_send = || {
+        let mut sent = vec![newest(&world)];
+        for writer in writers.iter().cycle().take(INTERVALS * 25) {
+            world.append_sized(*writer, &[0], 30_000);
+            world.run_at_most(interval / 25, |world| {
+                sent.push(newest(world));
+                sent.dedup();
+                false
+            });
+        }
+        sent
+    };
+    // The lane's window opens, and its clients learn the phase.
+    newest_after_each_send();
+    let sent = newest_after_each_send();
+    let (sends, records) = (sent.len() - 1, (sent[sent.len() - 1] - sent[0]) as usize);
+    println!("{records} records in {sends} sends");
+    assert!(records > INTERVALS * 3 / 2 && sends <= INTERVALS + 2, "{records} records in {sends} sends");
+    world.finish();
+}
