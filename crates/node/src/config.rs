@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use sennit_protocol::Tuning;
-use sennit_storage::Options;
+use sennit_storage::{Options, Placement};
 use sennit_wire::{Cluster, FileSetting, NodeFile, NodeInfo, Origin, RegionSettings};
 use serde::{Deserialize, Deserializer, Serialize};
 use tracing::warn;
@@ -165,6 +165,7 @@ impl StorageConfig {
             max_bytes: self.max_bytes,
             compact_after: self.compact_after.or(usual.compact_after),
             local_bytes: self.local_bytes,
+            placement: Placement::ByAddress,
             ..usual
         }
     }

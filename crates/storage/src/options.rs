@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::RegionSettings;
 
+use crate::Placement;
 use crate::format::BLOCK_BYTES;
 
 const DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
@@ -44,6 +45,9 @@ pub struct Options {
     pub has_bucket: bool,
     /// With a bucket: what is uploaded is evicted once the log is larger than this, or than half of its room.
     pub local_bytes: Option<u64>,
+    /// A node chooses [`Placement::ByAddress`], which saves a copy of each large record. That is not the default,
+    /// because tests must be repeatable. See journal/656.
+    pub placement: Placement,
 }
 
 impl Default for Options {
@@ -59,6 +63,7 @@ impl Default for Options {
             compact_after: Some(Duration::from_secs(20)),
             has_bucket: false,
             local_bytes: None,
+            placement: Placement::default(),
         }
     }
 }
