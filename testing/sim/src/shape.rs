@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_protocol::Tuning;
-use sennit_storage::Options;
+use sennit_storage::{Options, Placement};
 use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Region, RegionSettings};
 
 use crate::Limits;
@@ -128,6 +128,9 @@ impl Shape {
         shape.tuning.remembered_producers = shape.tuning.remembered;
         shape.storage.segment_bytes = random.pick(&[16 << 10, 64 << 10, 256 << 10, 1 << 20]);
         shape.storage.cache_bytes = random.pick(&[0, 4 << 10, 64 << 10, 64 << 20, 64 << 20]);
+        if shape.storage.segment_bytes == 256 << 10 {
+            shape.storage.placement = Placement::ByChecksum;
+        }
         match random.u8(..8) {
             0 => {
                 shape.storage.retain_bytes = Some(random.pick(&[128 << 10, 512 << 10]));

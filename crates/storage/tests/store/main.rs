@@ -8,6 +8,7 @@ mod damage;
 mod folder;
 mod full_disk;
 mod hostile;
+mod in_place;
 mod model;
 mod reading;
 mod real_faults;

@@ -34,6 +34,7 @@ macro_rules! pass_on {
         $(fn $name(&self, $($argument: $type),*) -> io::Result<$result> { self.disk.$name($($argument),*) })*
     };
 }
+pub(crate) use pass_on;
 
 impl Disk for Flaky {
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

@@ -102,6 +102,18 @@ fn nor_do_they_while_everything_is_compacted() {
     });
 }
 
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn nor_do_they_among_padded_records() {
+    for_many_seeds(|seed| {
+        let mut world = World::new(seed, true);
+        world.options.placement = Placement::ByChecksum;
+        world.crash();
+        (0..STEPS).for_each(|_| world.step_with_bundles());
+        world.heal();
+    });
+}
+
 fn for_many_seeds(chunk: fn(u64)) {
     let seeds = std::env::var("SENNIT_STORAGE_SEEDS").map_or(1000, |text| text.parse().unwrap());
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
