@@ -68,7 +68,7 @@ impl Disk for Observed {
 fn large_records_go_to_a_real_disk_from_their_own_memory_in_whole_pages() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Observed { disk: FileDisk::open(folder.path()).unwrap(), slices: Mutex::default() };
-    let (mut rig, records) = (Rig::open(open(), by_address(), 0), mixture(48));
+    let (mut rig, records) = (Rig::open(open(), by_address(), 0), mixture(42));
     for batch in records.chunks(5) {
         batch.iter().for_each(|record| rig.store.add(record.clone()));
         rig.settle();
@@ -83,7 +83,7 @@ fn large_records_go_to_a_real_disk_from_their_own_memory_in_whole_pages() {
     }
     assert_eq!(rig.read(REMOTE, 1), records);
 
-    // With no indexes, every segment is scanned. A store that would not pad reads them too.
+    // The last segment is replayed, and with no indexes the others are scanned. A store that does not pad reads them too.
     rig.files(".index").iter().for_each(|name| rig.disk.remove(name).unwrap());
     drop(rig);
     let mut rig = Rig::open(open(), small(), 1);
