@@ -33,6 +33,7 @@ impl Framer {
 
     /// The same, at the version that a connection has agreed on. After an error, nothing has been pushed.
     pub fn push_at(&mut self, version: u32, message: &impl Wire) -> Result<usize, TooNew> {
+        self.message.is_frame = true;
         self.message.at_version(version, |out| message.encode(out));
         if let Some(too_new) = self.message.too_new {
             self.message = Encoder::default();
@@ -129,7 +130,7 @@ mod tests {
 
     #[test]
     fn a_frame_of_records_has_the_checksum_of_all_its_bytes() {
-        let records = Vec::from([3000, 10, 2500, 20].map(|bytes| {
+        let records = Vec::from([3000, 10, 17_000, 20].map(|bytes| {
             let mut chunks = ChunksBuilder::default();
             chunks.add(Shard(1), Stamp::ZERO, None, vec![7; bytes].into());
             Record::build(Header::default(), b"changes", &mut chunks)
@@ -142,6 +143,8 @@ mod tests {
             let prefix = Prefix::parse(prefix, MAX_FRAME_BYTES).unwrap();
             assert_eq!(prefix.verify(body), Ok(()));
 
+            let large = message.1[message.1.len() - 2].bytes();
+            assert!((0..body.len()).step_by(64).any(|at| body[at..].starts_with(large)));
             let open = |body: Vec<u8>| prefix.open::<(u64, Vec<Record>)>(body.into());
             let opened = open(body.to_vec()).unwrap();
             assert_eq!(opened, message);
