@@ -85,6 +85,7 @@ pub async fn accept<F: Future<Output = ()> + 'static>(
             }
             sleep(HANDSHAKE_SLOT_RETRY_INTERVAL).await;
         }
+        sennit_transport::congestion::fit_to_path(&tcp);
         let key = (source, number);
         let task = spawn_local(receive(tcp, address, HandshakeSlot { key, handshakes: handshakes.clone() }));
         let mut handshakes = handshakes.borrow_mut();

@@ -3,6 +3,7 @@
 //! Nodes and the SDK share these, so a link between nodes and a client's connection behave alike.
 
 mod alarm;
+pub mod congestion;
 pub mod connection;
 pub mod outbox;
 mod readiness;
