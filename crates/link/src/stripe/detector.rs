@@ -4,7 +4,9 @@
 //!         written whole, so the rest of it is queued on the way.
 //! Why:    a sender sees a queue only once it has filled every buffer on the path, and cannot tell
 //!         a slow path from a slow reader. A slow reader never runs out of bytes.
-//! See:    journal/90, and the gauge `sennit_link_connection_bytes_per_second`.
+//! Except: on a short path, a burst crosses in about the time that either end takes to get round to its socket. Such
+//!         waits are the machines' own, and striping would only add to their work. So a fast one is never reported.
+//! See:    journal/90 and 650, and the gauge `sennit_link_connection_bytes_per_second`.
 
 use std::time::Duration;
 
@@ -17,8 +19,16 @@ const MIN_WAITS: u32 = 8;
 /// A connection is congested if its receiver waits for one part in this many of the time.
 const CONGESTED_ONE_IN: u32 = 4;
 
+/// On a path with a shorter round trip than this, no window holds a connection back.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(1);
+
+/// A short path is fast if it delivers this much for each second of waiting.
+const FAST_BYTES_PER_S: f64 = 128e6;
+
+/// The default is for a path that may be long.
 #[derive(Debug, Default)]
 pub struct CongestionDetector {
+    is_path_short: bool,
     waiting_since: Option<Time>,
     sample: Option<WaitSample>,
 }
@@ -32,6 +42,11 @@ struct WaitSample {
 }
 
 impl CongestionDetector {
+    /// `round_trip` is that of the whole path while it was idle, if that is known.
+    pub fn new(round_trip: Option<Duration>) -> Self {
+        Self { is_path_short: round_trip.is_some_and(|it| it < SHORT_ROUND_TRIP), ..Self::default() }
+    }
+
     /// The receiver has nothing to read, and is in the middle of an item.
     pub fn handle_wait(&mut self, now: Time) {
         self.waiting_since.get_or_insert(now);
@@ -48,7 +63,9 @@ impl CongestionDetector {
         sample.waited += now - since;
         let elapsed = now - sample.began;
         let sample = self.sample.take_if(|sample| sample.waits >= MIN_WAITS && elapsed >= MIN_SAMPLE)?;
-        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed;
+        let is_fast =
+            self.is_path_short && sample.bytes as f64 >= FAST_BYTES_PER_S * sample.waited.as_secs_f64();
+        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed && !is_fast;
         is_congested.then(|| (sample.bytes as f64 / elapsed.as_secs_f64()) as u64)
     }
 }

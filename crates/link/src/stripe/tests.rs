@@ -254,3 +254,20 @@ fn short_waits_and_rare_ones_are_not_congestion() {
     assert_eq!(reports(2 * MS, |count| if count % 10 == 0 { 2 * MS } else { Duration::ZERO }), []);
     assert_eq!(reports(200 * MS, |_| 200 * MS), []);
 }
+
+#[test]
+fn only_a_path_that_is_both_short_and_fast_goes_unreported() {
+    // A burst comes every 4 ms, and half of that time is spent waiting for its end.
+    let is_reported = |round_trip, burst_bytes| {
+        let mut detector = CongestionDetector::new(round_trip);
+        (0..100).any(|count| {
+            let began = Time::default() + count * 4 * MS;
+            detector.handle_wait(began);
+            detector.handle_bytes(burst_bytes, || began + 2 * MS).is_some()
+        })
+    };
+    assert!(!is_reported(Some(MS / 10), 300_000));
+    assert!(is_reported(Some(MS / 10), 100_000));
+    assert!(is_reported(Some(2 * MS), 300_000));
+    assert!(is_reported(None, 300_000));
+}
