@@ -40,7 +40,7 @@ pub struct Tuning {
     /// With fewer than this many, a lane takes no appends. A region needs as many nodes to start, so one of a single node must set 1.
     pub min_replicas: u8,
     /// A lane that writes more than this sends each record to one follower, which passes it on. That
-    /// halves what its head sends, and adds a hop.
+    /// halves what its head sends, and adds a hop. It does not if each follower is about as busy as a head itself.
     pub relay_above_bytes_per_s: u64,
     /// The time between epochs, to within a `round`. Longer is cheaper, and makes other regions lag more.
     #[serde(with = "humantime_serde")]

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit_link::meter::{Meter, OwnQueues};
-use sennit_wire::{Generation, Lane, NodeId, Origin, Request, Response, Time};
+use sennit_wire::{Generation, Lane, NodeId, Origin, RateWindow, Request, Response, Time};
 
 use super::NodeContext;
 use super::outbox::Outbox;
@@ -29,7 +29,9 @@ use crate::messages::{
     PeerMessage, ReplicaMessage, Replicate, ReplicationMessage, ShippingMessage, Timing, Vitals,
 };
 use crate::state::ClusterMap;
-use crate::timeouts::{CLIENT_SILENCE_TIMEOUT, FULL_LINK_HOLD_DOWN, MAX_TRANSFER_WAIT, SLOW_MESSAGE_DELAY};
+use crate::timeouts::{
+    CLIENT_SILENCE_TIMEOUT, FULL_LINK_HOLD_DOWN, HEAD_LOAD_PERIOD, MAX_TRANSFER_WAIT, SLOW_MESSAGE_DELAY,
+};
 
 /// This node's end of its links to other nodes and to clients.
 #[derive(Default)]
@@ -45,6 +47,8 @@ pub(crate) struct Links {
     /// Messages from this node to itself.
     loopback: VecDeque<Message>,
     pub(super) outbox: Outbox,
+    /// What each head, this node too, has lately written in the lanes that this node is in.
+    headed: FxHashMap<NodeId, RateWindow>,
 }
 
 #[derive(Default)]
@@ -103,6 +107,20 @@ impl Links {
 
     pub fn take_loopback(&mut self) -> Option<Message> {
         self.loopback.pop_front()
+    }
+
+    pub fn record_headed(&mut self, now: Time, head: NodeId, bytes: usize) {
+        self.headed
+            .entry(head)
+            .or_insert_with(|| RateWindow::new(HEAD_LOAD_PERIOD))
+            .record(now, bytes as u64);
+    }
+
+    /// About how much the node has written in [`HEAD_LOAD_PERIOD`] as a head. Only lanes that this node is in are counted.
+    pub fn headed_bytes(&mut self, now: Time, head: NodeId) -> u64 {
+        // A window decays only as it is told of the time.
+        self.record_headed(now, head, 0);
+        self.headed[&head].bytes()
     }
 
     pub fn handle_message(&mut self, now: Time, from: NodeId, message: &PeerMessage) {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sennit::{Start, Until};
+use sennit_protocol::messages::ReplicationMessage;
 use sennit_sim::{AppendId, CpuCost, Limits, Party, SessionId, Shape, World};
 use sennit_wire::{Lane, Origin, ReadAnswer, Response};
 
@@ -90,6 +91,33 @@ fn a_hot_shards_replicas_share_its_sending() {
     world.await_health();
     let busiest = world.all_nodes().map(|node| world.sent_bytes(node)).max().unwrap();
     assert!(busiest < 48 * MB, "a node sent {busiest} bytes for 30 MB of entries");
+    world.finish();
+}
+
+#[test]
+fn records_are_relayed_only_while_a_follower_heads_less_than_their_head() {
+    let mut world = world_with(&[3], 3, Limits::default());
+    let session = world.new_session(EAST);
+    let heads = [0, 1, 2].map(|lane| Party::Node(world.replicas(EAST, Lane(lane))[0]));
+    assert!(heads[0] != heads[1] && heads[1] != heads[2] && heads[2] != heads[0]);
+    let relayed = world.count_messages(move |it| match it.replication() {
+        Some((Lane(lane @ 0..3), ReplicationMessage::Replicate(..))) => it.from != heads[usize::from(lane)],
+        _ => false,
+    });
+    // Each of the shards takes 12 MB a second. The first 300 ms are for the rates to be measured.
+    let mut relayed_with = |shards: &[u32]| {
+        let mut before = 0;
+        for _ in 0..2 {
+            before = relayed.count();
+            for _ in 0..300 {
+                shards.iter().for_each(|shard| _ = world.append_sized(session, &[*shard], 12_000));
+                world.run_for(Duration::from_millis(1));
+            }
+        }
+        relayed.count() - before
+    };
+    assert_eq!(relayed_with(&[0, 1, 2]), 0);
+    assert!(relayed_with(&[0, 1]) > 50);
     world.finish();
 }
 

@@ -102,6 +102,7 @@ impl Follower {
             assert_eq!(position.generation, self.generation, "R2: lane {lane}: a record's writer");
             assert!(committed < position.index, "R5: lane {lane}: {position:?} was committed unsent");
             record.mark_original();
+            ctx.flow.links.record_headed(ctx.now, self.head, record.bytes().len());
             if let Some(hops) = replicate.hops.checked_sub(1) {
                 log.send(
                     ctx,
