@@ -15,7 +15,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `timeouts`, `clock`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
+//! | `timeouts`, `clock`, `error`, `resources`, `priority`, `files`, `bucket` | Time, and what the operating system and the object store give |
 //! | `config` | The node's settings |
 //! | `diagnostics` | Its messages, on their way to stderr |
 //! | `security`, `metrics` | TLS, tokens and grants; every metric |
@@ -38,6 +38,7 @@ mod metrics;
 mod net;
 mod node;
 mod peer;
+mod priority;
 mod process;
 pub mod provision;
 pub mod renewal;

@@ -36,6 +36,9 @@ use crate::timeouts::{
     FINAL_FLUSH_DELAY, HTTP_DRAIN_TIMEOUT, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT,
 };
 
+/// No append waits for these.
+const BACKGROUND_THREADS: [&str; 2] = ["bulk", "disk-background"];
+
 /// Makes the disk that a node uses from its opened data folder and that folder's path.
 pub type WrapDisk = fn(FileDisk, &Path) -> Arc<dyn Disk>;
 
@@ -207,8 +210,14 @@ impl Node {
         name: impl Into<String>,
         work: impl FnOnce(Arc<Shared>) + Send + 'static,
     ) -> Result<(), NodeError> {
-        let shared = self.shared.clone();
-        let thread = thread::Builder::new().name(name.into()).spawn(move || work(shared));
+        let (shared, name) = (self.shared.clone(), name.into());
+        let is_background = BACKGROUND_THREADS.contains(&name.as_str());
+        let thread = thread::Builder::new().name(name).spawn(move || {
+            if is_background {
+                crate::priority::give_way();
+            }
+            work(shared);
+        });
         self.threads.push(thread.map_err(NodeError::System)?);
         Ok(())
     }
