@@ -111,6 +111,9 @@ These are built and not in use. Each commit is in the history, and its changes a
 | 53dc976a, cf7d85ce | Ticks on the turn; a larger least window for atomic appends | The first fails four scripts, and the second is unmeasured. |
 | eb91b844, 66d79379 | Pausing a token that floods a node, or charging it more (BUG-384) | They gained nothing, and the second could slow honest readers. |
 | 1b44c1b0 | A pacer that subtracts the foreground | It fails four scripts. |
+| d1c8944e, c597fd44, a0e2af35 | Drafts of 4 MiB; holding finished records; prefetching at the head | They gained nothing, or were not timed ([663](663-larger-drafts-and-prefetching-at-the-head.md)). |
+| 2e3ae2d1 | Records aligned in frames | It gains nothing while sends copy ([657](657-spare-segments-and-aligned-frames.md)). |
+| 289632e5, 78c06ecf | Background threads that give way; no relay among equal heads | The first gains too little, and the second costs CPU ([652](652-background-threads-give-way.md), [651](651-the-relay-stays.md)). |
 | 7a1006cc | A Kafka broker that gathers its own runs | It gained nothing at a light load, and was not timed at others. |
 
 A redesign must keep these:
