@@ -13,6 +13,7 @@
 **The wrong guesses.** We first blamed the fix of BUG-3155, which had changed how such a reader finds its start. Then we took the stamp in the node's answer for the last record's clock, and bounded the stamps where a scan finds them.
 The seed still failed, and that change was taken out.
 
-**The fix.** `Trim::newest_dropped` never answers more than its last record's `entry_ceiling`, which is the stamp that retention judges a trim by. That also covers trims that are already stored.
+**The fix.** `Trim::newest_dropped` never answers more than its last record's clock, as a scan never does. That also covers trims that are already stored.
+The first bound was that record's `entry_ceiling`. A review showed that a restore which accepts a loss can leave that too low, so the bound could have hidden a trim from a reader.
 
-**The tests.** `a_trim_that_is_cut_short_claims_no_entry_beyond_its_last_record`. Seed 1617 passes at 037841dc with only this fix.
+**The tests.** `a_trim_that_is_cut_short_claims_no_entry_beyond_its_last_record`. Seed 1617 passed at 037841dc with only the first bound, which equals the clock there.

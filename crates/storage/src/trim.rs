@@ -46,7 +46,7 @@ impl Trim {
             }
         };
         // A trim that was cut short at a local tip keeps the stamps of the whole one, and another region may take it over.
-        claimed.min(self.through.entry_ceiling())
+        claimed.min(self.through.clock)
     }
 
     /// Each shard that has lost entries, and the newest of them.

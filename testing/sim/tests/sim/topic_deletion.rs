@@ -65,7 +65,7 @@ fn a_deletion_in_a_split_takes_both_sides_entries_and_frees_the_name_at_the_heal
         run(&mut world, process, async move |client| {
             let found = client.topic("orders").await.unwrap();
             assert_eq!((found.id(), read(&client, &found, Start::Beginning).await), (id, Ok("nnn".into())));
-            let base = client.session().base_offset([&found]).await.unwrap();
+            let base = (1 << 43) + crate::offsets::base_of(region);
             assert_eq!(client.session().end_offset([&found]).await, Ok(base + 3));
             assert_is_refused(&client, &topic).await;
         });
