@@ -60,3 +60,26 @@ The quick tests of real processes now drive only the nodes that `cargo test` bui
 
 CI ran 8 lifetimes, 18 seeds of readers and 40 of damage. It now runs the first 100, 200 and 500. One failed, by the test's fault: [BUG-4140](bug-4140-a-survey-refused-a-retention-that-came-ahead.md).
 The fault of the probe for writers' names remains. None of these seeds meets it, but two other lifetimes do, so a change may make one of these meet it.
+
+## The first whole run
+
+It was at 037841dc, from a fresh clone, while eight other builds shared the 32 cores. The load average reached 180, and the run took 39 minutes. So only its CPU times say much. They add up to 24,000 s.
+
+| Step | CPU, s |
+|---|--:|
+| The builds, lints and packages | 5,850 |
+| `seeds` | 6,400 |
+| `long_scripts` | 2,700 |
+| `quick_tests` | 2,140 |
+| `mixed_seeds` | 1,210 |
+| All real clusters but the quick tests' | 5,630 |
+
+Eight steps failed.
+
+| Step | Cause |
+|---|---|
+| `seeds` | [BUG-4145](bug-4145-oldest-skipped-past-a-trim.md), a wrong answer |
+| `long_scripts` | A script restored while retention was shorter than the uploads' period, where no point is promised. It fails under 2 of 24 salts, on 0.6.0 too. It now takes only that refusal there, and must also restore later. |
+| `lints`, `python_tests`, `quick_tests`, `open_bugs` | A missing annotation, and tests or pages that the day's changes had outdated |
+| `recipes` | Its median append took 156 ms on the shared cores, and one recipe never had its turn. Its history was clean. |
+| `long_tests` | In `s3_lets_a_split_outlast_the_disks`, a replay took over 60 s. Alone, the whole test took 41. The cause was not traced. |

@@ -363,3 +363,5 @@ Older entries use earlier words:
 | 550 | [Every request at its largest](550-every-request-at-its-largest.md) | A measurement |
 | 560 | [Restless programs in several regions](560-restless-programs-in-several-regions.md) | A measurement |
 | 576 | [The failures under salt 1311](576-the-failures-under-salt-1311.md) | A measurement |
+| 660 | [The real disk](660-the-real-disk.md) | A measurement |
+| 661 | [The figures of the fast path's first steps](661-the-figures-of-the-fast-path.md) | A measurement |

@@ -34,6 +34,8 @@ These are what the fixes leave:
 
 The fast path has steps left:
 
+- **3 million a second falls behind on one machine** ([661](661-the-figures-of-the-fast-path.md)). Two million take 11 cores with three lanes, at a p99 of 13 ms. PERFORMANCE.md and the README still have 0.5.0's figures.
+- **On a disk that is too slow for a while, copies take two thirds of it, and appends wait for seconds.** [660](660-the-real-disk.md) has a design. Compaction, a journaling filesystem and a physical disk are unmeasured.
 - **Not built:** sends with no copy, compressed chunks, and lanes that split. [646](646-one-interface-for-the-layout.md) lists what a split must change, and [662](662-a-record-summarizes-its-entries.md) who still walks entries.
 - CUBIC and the exemption from striping have not run between separate machines, and Reno has not run at all. A path under 1 ms whose connections are capped above 128 MB/s gets one connection's worth ([650](650-sockets-on-short-paths.md)).
 - Writing in place has not been timed on NVMe, nor in the main job on a real disk with records of 64 KiB or more ([656](656-writing-the-log-in-place.md)).
