@@ -28,7 +28,7 @@ These are what the fixes leave:
 - On a lone survivor, `admin exclude` exits with 1 after 30 s, though it took effect. A trim of `_home.TOPIC` stops new replicas' updates until it is deleted ([648](648-testing-the-native-fixes.md)).
 - From reading: a restore that accepts a loss does not raise the stream's `newest_entry` for the lost records (`Copier::skip`). Retention judges trims by that field.
 - If `retain_bytes` keeps less than `upload_after` of the log, a backup can have no consistent point though its busy lanes are uploaded, since the epoch lane waits for its period.
-- **No independent test has run the fixes of BUG-4145, 4150, 4151 and 4180 to 4186.** The planted bugs of 4040, 4100 to 4105, 4121, 4122 and 4150 have not been run, or only by their authors.
+- **No independent test has run the fixes of BUG-4145, 4146, 4150, 4151 and 4180 to 4186.** The planted bugs of 4040, 4100 to 4105, 4121, 4122 and 4150 have not been run, or only by their authors.
 - **The audit's `kafka_clients` has no verdict on this code.** Its one run, on starved cores, ended with groups 39,000 to 64,000 records behind. A skip was not ruled out, so run it on a quiet machine. Most of `testing/reproductions/list.txt` has not run since the rigs changed.
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
 

@@ -353,12 +353,16 @@ impl Replica {
             .next_back()
             .map(Record::position)
             .filter(|_| !log.has_forgotten_tail(&ctx.store));
+        let lacks_trims = |stream: Stream| {
+            log.trimmed_through(stream.origin) < RangeMap::trimmed(ctx, stream)
+                || RangeMap::has_newer_cutoffs(ctx, stream)
+        };
+        // H5: the lease to serve any of the lane's streams needs the trims of them all.
         let is_behind = |stream: Stream| {
             ctx.store.first_held(stream).is_some()
                 && (log.verified_generation(ctx) < placement.active
-                    || log.trimmed_through(stream.origin) < RangeMap::trimmed(ctx, stream)
                     || RangeMap::has_newer_archive(ctx, stream)
-                    || RangeMap::has_newer_cutoffs(ctx, stream))
+                    || streams().any(lacks_trims))
         };
         if !log.has_diverged()
             && (tail_end.is_some_and(|last| last.generation < placement.active) || streams().any(is_behind))
