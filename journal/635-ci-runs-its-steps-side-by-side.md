@@ -83,3 +83,8 @@ Eight steps failed.
 | `lints`, `python_tests`, `quick_tests`, `open_bugs` | A missing annotation, and tests or pages that the day's changes had outdated |
 | `recipes` | Its median append took 156 ms on the shared cores, and one recipe never had its turn. Its history was clean. |
 | `long_tests` | In `s3_lets_a_split_outlast_the_disks`, a replay took over 60 s. Alone, the whole test took 41. The cause was not traced. |
+
+## The second run
+
+It left out only `seeds`, which ran beside its builds, and it had its dependencies built. It took 17 minutes. `recipes` and `long_tests` passed on cores of their own.
+Two steps failed: `long_scripts` by [BUG-4146](bug-4146-a-former-member-never-renewed-its-lease.md), and `quick_tests` by a stale list of bugs. **So the aim of 15 minutes has not been met.** The load average still passes 60, since the simulations have more threads than cores.
