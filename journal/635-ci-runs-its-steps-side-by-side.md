@@ -86,5 +86,5 @@ Eight steps failed.
 
 ## The second run
 
-It left out only `seeds`, which ran beside its builds, and it had its dependencies built. It took 17 minutes. `recipes` and `long_tests` passed on cores of their own.
-Two steps failed: `long_scripts` by [BUG-4146](bug-4146-a-former-member-never-renewed-its-lease.md), and `quick_tests` by a stale list of bugs. **So the aim of 15 minutes has not been met.** The load average still passes 60, since the simulations have more threads than cores.
+It left out only `seeds`, which ran beside its builds, and it had its dependencies built. It took 15 minutes and 28 s. `recipes` and `long_tests` passed on cores of their own.
+Two steps failed: `long_scripts` by [BUG-4146](bug-4146-a-former-member-never-renewed-its-lease.md), and `quick_tests` by a stale list of bugs. **So a whole run from a fresh clone still misses the aim of 15 minutes.** The load average still passes 60, since the simulations have more threads than cores.
