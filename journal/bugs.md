@@ -565,6 +565,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4185](bug-4185-a-numbered-shard-takes-another-regions-offset.md) | critical | fixed | A numbered shard takes another region's offset |
 | [4186](bug-4186-asking-for-the-last-records-of-a-short-partition-failed.md) | high | fixed | Asking for the last records of a short partition failed |
 | [4200](bug-4200-a-bare-prefix-was-given-its-whole-frame.md) | low | fixed | A bare prefix was given its whole frame |
+| [4340](bug-4340-deletions-held-back-the-backup.md) | medium | fixed | Deletions held back the backup |
 
 <!-- end -->
 

@@ -48,9 +48,9 @@ mod trim;
 mod writer;
 
 pub use archive::{
-    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, Expectation, FileIdentity, Lost, MAX_OBJECT_BYTES,
-    Marker, MemoryBucket, NAMES_PER_PAGE, Object, Publication, RegionFolder, Standing, Swept, Unlisted,
-    Upload, Verified, claim, read_cutoffs, read_cutoffs_after, read_manifest, upload,
+    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, BucketQueue, Expectation, FileIdentity, Lost,
+    MAX_OBJECT_BYTES, Marker, MemoryBucket, NAMES_PER_PAGE, Object, Publication, RegionFolder, Standing,
+    Sweep, Swept, Unlisted, Upload, Verified, claim, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
 pub use counted::CountedBytes;
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};

@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use sennit_protocol::{Input, QueueSize};
-use sennit_storage::{BucketJob, Disk, Job, JobQueue, Scratch};
+use sennit_storage::{BucketJob, BucketQueue, Disk, Job, JobQueue, Scratch};
 
 use crate::bucket::RegionBucket;
 use crate::shared::Shared;
@@ -110,7 +110,8 @@ impl Jobs {
 /// The store bounds these queues. Dropping this ends the threads, each once it has finished its request.
 pub struct BucketThreads {
     reads: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
-    others: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
+    backups: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
+    cleanups: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
     bucket: Arc<RegionBucket>,
 }
 
@@ -133,7 +134,12 @@ impl BucketThreads {
             io::Result::Ok(sender)
         };
         let bucket = Arc::new(RegionBucket::new(None));
-        Ok(Self { reads: pool("bucket-read")?, others: pool("bucket-write")?, bucket })
+        Ok(Self {
+            reads: pool("bucket-read")?,
+            backups: pool("bucket-write")?,
+            cleanups: pool("bucket-clean")?,
+            bucket,
+        })
     }
 
     /// Runs the job on the bucket that the region's settings name at present.
@@ -141,10 +147,14 @@ impl BucketThreads {
         if self.bucket.location != location {
             self.bucket = Arc::new(RegionBucket::new(location));
         }
-        let queue = if job.is_read() { &self.reads } else { &self.others };
+        let queue = match job.queue() {
+            BucketQueue::Read => &self.reads,
+            BucketQueue::Backup => &self.backups,
+            BucketQueue::Cleanup => &self.cleanups,
+        };
         queue.send((job, self.bucket.clone())).expect("the threads run for as long as their queue exists");
     }
 }
 
-/// For readers, and as many again for everything else.
+/// For each [`BucketQueue`].
 const BUCKET_THREADS: usize = 8;

@@ -63,7 +63,7 @@ impl Server {
             Input::Disk(done) => self.handle_disk(done),
             Input::Bucket(done) => match self.ctx.store.handle_bucket_done(done) {
                 Some((ticket, BucketOutcome::Answer(answer))) => self.handle_answer(ticket, answer),
-                Some((ticket, outcome)) => self.archiver.handle_outcome(&mut self.ctx, ticket, &outcome),
+                Some((ticket, outcome)) => self.archiver.handle_outcome(&mut self.ctx, ticket, outcome),
                 None => {}
             },
             Input::Leave if self.lifecycle == Lifecycle::Serving => {

@@ -13,7 +13,7 @@ use super::standing::exists;
 use super::writer::{is_full, is_intact};
 use super::{
     ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication,
-    RegionFolder, Standing, Unlisted, Unreadable, Upload, Verified, upload,
+    RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified, upload,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -44,6 +44,7 @@ pub(crate) enum Task {
     FindUnlisted(ArchiveReader, Index),
     Verify(ArchiveReader, RangeInclusive<Index>),
     Publish(Publication),
+    Sweep(Sweep, Expectation),
     CheckManifest {
         path: String,
         is_second_copy: bool,
@@ -62,6 +63,7 @@ pub(crate) enum Product {
     Upload(Upload),
     Verified(Verified),
     Surveyed(Standing),
+    Swept(Sweep),
     Found(bool),
     Unlisted(Unlisted),
     Nothing,
@@ -79,10 +81,24 @@ pub struct BucketDone {
     pub(crate) requests: BucketRequests,
 }
 
+/// No job should wait behind those of another queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BucketQueue {
+    /// A reader waits for it.
+    Read,
+    /// It keeps the backup up to date, or checks it.
+    Backup,
+    /// It only frees room.
+    Cleanup,
+}
+
 impl BucketJob {
-    /// Whether a reader waits for it. Such jobs should not queue behind the others, nor the others behind them.
-    pub fn is_read(&self) -> bool {
-        matches!(*self.task, Task::Read(..))
+    pub fn queue(&self) -> BucketQueue {
+        match *self.task {
+            Task::Read(..) => BucketQueue::Read,
+            Task::Sweep(..) => BucketQueue::Cleanup,
+            _ => BucketQueue::Backup,
+        }
     }
 
     /// Does the work, blocking on the bucket.
@@ -159,6 +175,11 @@ impl Task {
             Self::Publish(publication) => {
                 marker.expect(bucket, folder, known)?;
                 publication.write(bucket, folder, *marker).map(Product::Surveyed)
+            }
+            Self::Sweep(sweep, expected) => {
+                marker.expect(bucket, folder, known)?;
+                let rest = sweep.take_step(bucket, folder, *marker, &expected)?;
+                Ok(rest.map_or_else(Product::Surveyed, Product::Swept))
             }
             Self::CheckManifest { path, is_second_copy } => {
                 is_intact(bucket, &path, is_second_copy).map(Product::Found)
@@ -255,6 +276,7 @@ impl fmt::Debug for BucketJob {
             Task::Survey(..) => "standing",
             Task::FindUnlisted(..) => "list",
             Task::Publish(..) => "publish",
+            Task::Sweep(..) => "sweep",
         };
         write!(f, "BucketJob({kind})")
     }

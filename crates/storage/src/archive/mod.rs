@@ -30,6 +30,7 @@ mod marker;
 mod partial;
 mod reader;
 mod standing;
+mod sweep;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -42,11 +43,12 @@ use sennit_wire::{
 
 pub use self::bucket::{Bucket, FileIdentity, MemoryBucket, NAMES_PER_PAGE};
 pub(crate) use self::cache::ObjectCache;
-pub use self::job::{BucketDone, BucketJob};
+pub use self::job::{BucketDone, BucketJob, BucketQueue};
 pub use self::marker::{Marker, claim};
 pub(crate) use self::reader::Unreadable;
 pub use self::reader::{ArchiveReader, Lost, Unlisted, Verified};
 pub use self::standing::{Expectation, Standing, Swept};
+pub use self::sweep::Sweep;
 pub use self::writer::{
     MAX_OBJECT_BYTES, Publication, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };

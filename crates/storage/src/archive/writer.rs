@@ -1,4 +1,4 @@
-//! Everything that changes a bucket: uploads, manifests and deletions.
+//! Writing to a bucket: objects and manifests.
 
 use std::io;
 
@@ -136,7 +136,7 @@ pub(super) fn damaged(path: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the bucket returned damaged bytes for {path}"))
 }
 
-/// What a lane's head puts in the bucket besides objects, and what it deletes.
+/// What a lane's head puts in the bucket besides objects.
 #[derive(Debug)]
 pub struct Publication {
     pub expected: Expectation,
@@ -147,9 +147,7 @@ pub struct Publication {
     pub manifest: Rope,
     /// The lane's file of cutoffs if that has changed, and the epoch of its last change.
     pub cutoffs: Option<(Epoch, Rope)>,
-    /// Retention has taken this epoch, so no restore can go back before it.
-    pub expired: Epoch,
-    /// The streams with objects to delete, and each one's last trimmed record.
+    /// The streams with objects to [delete](super::Sweep) afterwards, and each one's last trimmed record.
     pub trimmed: Vec<(Stream, Index)>,
     /// Whether to record which file the marker is. One lane does that.
     pub records_original: bool,
@@ -174,15 +172,8 @@ impl Publication {
             }
             result => result?,
         };
-        let is_folder = bucket.identify(&folder.of_marker())?.is_some();
-        if is_folder && matches!(standing, Standing::Accounted { .. }) && !exists(bucket, &reserve)? {
-            let bytes = MIN_RESERVE_BYTES.max(8 * self.manifest.len());
-            // It does not compress, and the next manifest tries again if there is no room.
-            let random = std::iter::repeat_with({
-                let mut random = fastrand::Rng::with_seed(self.id);
-                move || random.u8(..)
-            });
-            bucket.put(&reserve, random.take(bytes).collect()).ok();
+        if matches!(standing, Standing::Accounted { .. }) {
+            keep_reserve(bucket, folder, self.expected.lane, self.manifest.len())?;
         }
         Ok(standing)
     }
@@ -219,9 +210,6 @@ impl Publication {
         let (manifests, cutoffs) = (folder.of_manifests(lane), folder.of_cutoffs(lane));
         if let Some((epoch, body)) = self.cutoffs.clone() {
             put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body.into_bytes())?;
-            if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
-                delete_between(bucket, &cutoffs, "", oldest_needed.trim_end_matches(SECOND_COPY))?;
-            }
         }
         put_twice(bucket, &format!("{manifests}/{name}"), self.manifest.clone().into_bytes())?;
         // Of two histories that both passed the survey, at least one now sees the other's manifest.
@@ -235,13 +223,25 @@ impl Publication {
         if self.ends_knock {
             bucket.delete(&folder.of_knock(lane))?;
         }
-        // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
-        for &(stream, last) in &self.trimmed {
-            let swept = self.expected.swept_objects(marker, stream);
-            delete_between(bucket, &folder.of_stream(stream), &swept, &sortable(last + 1))?;
-        }
         Ok(Standing::Accounted { manifest: Some(self.as_of), lacking: None })
     }
+}
+
+/// Puts the lane's reserve back, if the bucket is a folder and has room.
+pub(super) fn keep_reserve(
+    bucket: &dyn Bucket,
+    folder: RegionFolder,
+    lane: Lane,
+    manifest_bytes: usize,
+) -> io::Result<()> {
+    let (is_folder, reserve) = (bucket.identify(&folder.of_marker())?.is_some(), folder.of_reserve(lane));
+    if is_folder && !exists(bucket, &reserve)? {
+        // It must not compress.
+        let mut bytes = vec![0; MIN_RESERVE_BYTES.max(8 * manifest_bytes)];
+        fastrand::Rng::with_seed(lane.0.into()).fill(&mut bytes);
+        bucket.put(&reserve, bytes.into()).ok();
+    }
+    Ok(())
 }
 
 pub(super) fn is_full(error: &io::Error) -> bool {
@@ -321,13 +321,6 @@ fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::R
         failure.map_or(Ok(()), Err)?;
     }
     damage.map_or(Ok(None), Err)
-}
-
-fn delete_between(bucket: &dyn Bucket, folder: &str, after: &str, end: &str) -> io::Result<()> {
-    bucket
-        .list_after(folder, after, end)?
-        .iter()
-        .try_for_each(|name| bucket.delete(&format!("{folder}/{name}")))
 }
 
 #[cfg(test)]

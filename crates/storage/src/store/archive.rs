@@ -17,7 +17,7 @@ use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
     Archive, ArchiveReader, BucketDone, BucketJob, Expectation, Lost, Marker, Object, ObjectCache,
-    Publication, RegionFolder, Standing, Unlisted, Unreadable, Upload, Verified,
+    Publication, RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified,
 };
 use crate::counted::ListedSize;
 use crate::job::read::ReadSnapshot;
@@ -105,6 +105,8 @@ pub enum BucketOutcome {
     /// Of [`Store::survey`], [`Store::check_upload`] or [`Store::publish`]. The last two have succeeded only if the
     /// bucket is accounted for.
     Surveyed(Standing),
+    /// Of [`Store::sweep_bucket`], with what is left to do. If the bucket was not as expected, it is `Surveyed`.
+    Swept(Box<Sweep>),
     /// Of [`Store::find_object`], [`Store::check_manifest`] or [`Store::find_knock`].
     Found(bool),
     /// Of [`Store::find_unlisted`].
@@ -339,9 +341,14 @@ impl Store {
         self.submit_for_caller(Task::FindUnlisted(self.archive_reader(stream), self.trim(stream).index() + 1))
     }
 
-    /// Writes a lane's manifest, and then deletes the objects that are trimmed.
+    /// Writes a lane's manifest, and deletes its older ones.
     pub fn publish(&mut self, publication: Publication) -> Ticket {
         self.submit_for_caller(Task::Publish(publication))
+    }
+
+    /// Deletes a batch of what a manifest no longer needs.
+    pub fn sweep_bucket(&mut self, sweep: Sweep, expected: Expectation) -> Ticket {
+        self.submit_for_caller(Task::Sweep(sweep, expected))
     }
 
     /// Finds out, with one request, whether a copy of the manifest with this [name](Publication::name) is intact.
@@ -548,6 +555,7 @@ impl Store {
             }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
             (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
+            (_, Ok(Product::Swept(rest))) => BucketOutcome::Swept(Box::new(rest)),
             (_, Ok(Product::Found(is_found))) => BucketOutcome::Found(is_found),
             (_, Ok(Product::Unlisted(records))) => BucketOutcome::Unlisted(records),
             (_, Ok(_)) => BucketOutcome::Succeeded,

@@ -253,7 +253,7 @@ pub fn judge_old_disks(world: &mut World) {
 }
 
 /// The region, the stream and the last record of the object that has this path. None for any other file.
-fn parse(path: &str) -> Option<((Origin, Stream), Index)> {
+pub(crate) fn parse(path: &str) -> Option<((Origin, Stream), Index)> {
     let [folder, lane, origin, name] = path.split('/').collect::<Vec<_>>()[..] else { return None };
     let stream = Stream { lane: sennit_wire::Lane(lane.parse().ok()?), origin: Origin(origin.parse().ok()?) };
     Some(((RegionFolder::parse(folder)?.region, stream), name.split('-').next()?.parse().ok()?))

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sennit_protocol::Input;
 use sennit_protocol::restore::{Backup, Restore};
-use sennit_storage::{Bucket, BucketDone, BucketJob, FileIdentity, Lost, MemoryBucket, MemoryDisk};
+use sennit_storage::{
+    Bucket, BucketDone, BucketJob, BucketQueue, FileIdentity, Lost, MemoryBucket, MemoryDisk,
+};
 use sennit_wire::{NodeId, Origin, Shard};
 
 use super::{DAWN_MS, Event, NodeRole, World};
@@ -86,6 +88,11 @@ impl World {
     /// Makes the bucket a folder on a file system of this size.
     pub fn limit_bucket(&mut self, bytes: usize) {
         self.bucket_limit = Some(bytes);
+    }
+
+    /// Each deletion of an object makes its job take this much longer.
+    pub fn slow_deletions(&mut self, delay: Duration) {
+        self.deletion_delay = delay;
     }
 
     /// Every write fails whose path has this in it.
@@ -195,7 +202,24 @@ impl World {
     pub(super) fn finish_bucket_job(&mut self, id: NodeId, number: u64, job: BucketJob) {
         trace!("n{id} finishes {job:?}");
         self.excuse_reads(id, &job);
-        let ((done, read), now) = (self.run_bucket_job(id, job), self.now);
+        let deleted = |world: &mut Self| world.deleted_objects.get_mut().expect("nothing panicked").objects;
+        let before = deleted(self);
+        let (done, read) = self.run_bucket_job(id, job);
+        match self.deletion_delay * (deleted(self) - before) {
+            Duration::ZERO => self.hand_back_bucket_job(id, number, done, read),
+            delay => self.schedule(delay, Event::BucketDone(id, number, Box::new(done))),
+        }
+    }
+
+    /// `read` has the intact objects that it read.
+    pub(super) fn hand_back_bucket_job(
+        &mut self,
+        id: NodeId,
+        number: u64,
+        done: BucketDone,
+        read: Vec<String>,
+    ) {
+        let now = self.now;
         let Some(process) = &mut self.node_mut(id).process else { return };
         if process.bucket_jobs.extract_if(.., |own| *own == number).next().is_some() {
             process.read_objects.extend(read.into_iter().map(|path| (path, now)));
@@ -210,7 +234,7 @@ impl World {
             || self.other_buckets.contains_key(&id)
             || self.unreadable.is_some()
             || self.checks.archives.has_harmed(region);
-        if job.is_read() && is_failing && !self.is_troubled(region) {
+        if job.queue() == BucketQueue::Read && is_failing && !self.is_troubled(region) {
             self.declare_troubled(region);
         }
     }
@@ -326,6 +350,8 @@ pub(super) struct DeleteMarkers {
     paths: BTreeSet<String>,
     /// The most that one listing has had to pass over.
     most_passed: usize,
+    /// How many deletions were of streams' objects.
+    objects: u32,
 }
 
 impl Faulty<'_> {
@@ -389,7 +415,9 @@ impl Bucket for Faulty<'_> {
         self.may_fail()?;
         self.checks.inspect(|checks| checks.judge_deletion(path));
         self.bucket.delete(path)?;
-        self.deleted.lock().expect("nothing panicked").paths.insert(path.into());
+        let mut deleted = self.deleted.lock().expect("nothing panicked");
+        deleted.paths.insert(path.into());
+        deleted.objects += u32::from(archives::parse(path).is_some());
         self.may_fail()
     }
 

@@ -24,7 +24,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_checker::{Bounds, Checker, Header};
 use sennit_protocol::{ConnectionId, Server};
-use sennit_storage::{BucketJob, MemoryBucket, Scratch};
+use sennit_storage::{BucketDone, BucketJob, MemoryBucket, Scratch};
 use sennit_wire::{Cluster, NodeId, Origin, Response, Time};
 
 pub(crate) use self::agenda::Agenda;
@@ -101,6 +101,7 @@ pub struct World {
     without_listings: Vec<NodeId>,
     deleted_objects: std::sync::Mutex<bucket::DeleteMarkers>,
     bucket_limit: Option<usize>,
+    deletion_delay: Duration,
     unwritable: Option<&'static str>,
     /// The same for reads.
     unreadable: Option<String>,
@@ -138,6 +139,7 @@ enum Event {
     DiskTransfer(NodeId, u64),
     /// The bucket finishes the job that has this number.
     Bucket(NodeId, u64, BucketJob),
+    BucketDone(NodeId, u64, Box<BucketDone>),
     /// The operator looks whether the region has marked its bucket.
     MarkBucket(Origin),
     /// A connection of limited bandwidth ends its turn.
@@ -206,6 +208,7 @@ impl World {
             without_listings: Vec::new(),
             deleted_objects: Default::default(),
             bucket_limit: None,
+            deletion_delay: Duration::ZERO,
             unwritable: None,
             unreadable: None,
             other_buckets: BTreeMap::new(),
@@ -324,6 +327,9 @@ impl World {
             Event::Disk(node, job) => self.finish_job(node, job),
             Event::DiskTransfer(node, job) => self.finish_transfer(node, job),
             Event::MarkBucket(region) => self.mark_bucket_unless_marked(region),
+            Event::BucketDone(node, number, done) => {
+                self.hand_back_bucket_job(node, number, *done, Vec::new())
+            }
             Event::Bucket(node, number, job) => self.finish_bucket_job(node, number, job),
             Event::Turn(flow) => self.end_turn(flow),
             Event::Link { hearer, peer, event } => {

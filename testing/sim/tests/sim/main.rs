@@ -5,6 +5,7 @@ mod backlogs;
 mod balance;
 mod brakes;
 mod bucket_cost;
+mod bucket_freeing;
 mod bucket_losses;
 mod bucket_standing;
 mod bucket_windows;

@@ -18,11 +18,12 @@ use sennit_wire::{
     Wire,
 };
 
-use super::cost::poll_scale;
+use super::cost::{MANIFESTS_PER_INTERVAL, poll_scale};
 use super::knock::{Knocker, Manifest};
 use super::marker::is_marker_shared;
 use super::spot_check::SpotCheck;
 use super::surveyor::{Surveyor, expectation};
+use super::sweeper::{Freed, Sweeper};
 use super::witness::{Poll, PollResult};
 use super::{CutoffsFile, LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
@@ -32,12 +33,9 @@ use crate::state::{
     Change, Comparison, ExplicitCutoffs, LaneState, OrderPlace, RegionUuids, UndoChange, UndoMark,
 };
 use crate::timeouts::{
-    MANIFEST_REWRITE_INTERVAL, MAX_BACKUP_LAG, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
+    MANIFEST_REWRITE_INTERVAL, MAX_BACKUP_LAG, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
     UPLOAD_SILENCE_TIMEOUT,
 };
-
-/// A manifest may be written this many times in each `upload_after`.
-const MANIFESTS_PER_INTERVAL: u32 = 4;
 
 /// An upload that is due begins after this fraction of `upload_after`.
 const SETTLING_FRACTION: u32 = 30;
@@ -49,6 +47,7 @@ pub(super) struct Archivist {
     pub generation: Generation,
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
+    pub sweeper: Sweeper,
     knocker: Knocker,
     /// The losses that an operator has accepted since the last tick.
     pub orders: Vec<Damage>,
@@ -111,8 +110,6 @@ struct Publisher {
     rewrite_at: Time,
     /// What the published manifest is as of, and when it was in the bucket.
     written: Option<(Position, Time)>,
-    /// How far some manifest's job had deleted, and when the lane is to commit that.
-    swept: Option<(Swept, Time)>,
     spot_check: SpotCheck,
 }
 
@@ -124,10 +121,7 @@ struct Published {
     undo_end: UndoMark,
     regions: Regions,
     settings_revision: u64,
-    /// Each stream's trim, and how much of what that covers had been uploaded.
-    trimmed: BTreeMap<Origin, (Index, Index)>,
-    /// What its job leaves deleted.
-    swept: Swept,
+    freed: Freed,
     ends_knock: bool,
     began: Time,
 }
@@ -171,6 +165,7 @@ impl Archivist {
             generation: ctx.tip(lane).position.generation,
             streams: ctx.setup.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
+            sweeper: Sweeper::default(),
             knocker: Knocker::default(),
             orders: Vec::new(),
             checked_at: None,
@@ -244,13 +239,14 @@ impl Archivist {
         });
         if is_lost || !may_write(ctx, log.lane) {
             self.publisher.forget(ctx.now);
+            self.sweeper = Sweeper::default();
             return;
         }
         let ends_knock = match self.knocker.tick(ctx, log.lane, builder, surveyor.is_bare(log.lane)) {
             Manifest::Wait => return,
             manifest => manifest == Manifest::EndKnock,
         };
-        self.publisher.commit_swept(ctx, builder);
+        self.sweeper.tick(ctx, log, builder);
         self.publisher.forget_published_steps(ctx, builder);
         self.publisher.follow_regions(ctx);
         self.publisher.check_if_due(ctx, log.lane);
@@ -261,7 +257,7 @@ impl Archivist {
         } else if revisions(&builder.state) == revisions(&log.state)
             && (ends_knock || !self.awaits_objects(ctx))
         {
-            self.publisher.tick(ctx, log, surveyor.has_heard_all, ends_knock);
+            self.publisher.tick(ctx, log, &self.sweeper, surveyor.has_heard_all, ends_knock);
         }
     }
 
@@ -333,6 +329,9 @@ impl Archivist {
         }
         self.knocker.handle_outcome(now, ticket, outcome);
         let is_own = self.publisher.handle_outcome(now, ticket, outcome);
+        if is_own && has_succeeded {
+            self.sweeper.record_manifest(self.publisher.published.freed.clone());
+        }
         if std::mem::take(&mut self.publisher.published.ends_knock) {
             self.knocker.end(now);
         }
@@ -553,18 +552,13 @@ impl Publisher {
     }
 
     fn trimmed(&self, origin: Origin) -> Index {
-        self.newest().trimmed.get(&origin).map_or(0, |(trim, _)| *trim)
+        self.newest().freed.trims.get(&origin).map_or(0, |(trim, _)| *trim)
     }
 
     /// The bucket may be empty, so all is to be written again.
     fn forget(&mut self, now: Time) {
         let [unnamed, named] = self.waiting_since;
         *self = Self { waiting_since: [named.or(unnamed).or(Some(now)), None], ..Self::default() };
-    }
-
-    fn commit_swept(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
-        let Some((swept, _)) = self.swept.take_if(|(_, due)| ctx.now >= *due) else { return };
-        builder.change(ctx, Change::Swept(Box::new(swept)));
     }
 
     fn forget_published_steps(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
@@ -587,7 +581,14 @@ impl Publisher {
     }
 
     /// O8: a trim in a manifest ends every restore from before it. So it waits for a lane that may have just been overruled.
-    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool, ends_knock: bool) {
+    fn tick(
+        &mut self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        sweeper: &Sweeper,
+        may_trim: bool,
+        ends_knock: bool,
+    ) {
         let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
         // Whoever has knocked waits only for seconds, however long `upload_after` is.
         let usual = ctx.setup.tuning.upload_after / MANIFESTS_PER_INTERVAL;
@@ -626,8 +627,6 @@ impl Publisher {
         };
         let trimmed: BTreeMap<_, _> =
             ctx.setup.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
-        let news = trimmed.iter().filter(|(origin, it)| self.published.trimmed.get(origin) != Some(it));
-        let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
         let (tip, settings_revision) = (*ctx.tip(lane), log.state.settings.revision);
         let undo_end = log.state.undo.recent.end();
         let has_news = cutoffs != self.published.cutoffs || undo_end != self.published.undo_end;
@@ -641,14 +640,10 @@ impl Publisher {
                 let epoch = undo_end.newest.max(log.state.retention.undated_trim);
                 (epoch, file.to_versioned_rope(ctx.store.version()))
             }),
-            expired: expired_everywhere(ctx, log),
-            trimmed: news,
+            trimmed: sweeper.unswept(lane, &trimmed),
             ends_knock,
             records_original: lane == ctx.setup.layout.epoch_lane(),
         };
-        let is_committed =
-            |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
-        assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
         let name = publication.name(ctx.store.marker());
         let ticket = ctx.store.publish(publication);
         self.spot_check.cancel();
@@ -658,6 +653,8 @@ impl Publisher {
             manifest: tip.position,
             objects: trimmed.iter().map(|(origin, (_, uploaded))| (*origin, *uploaded)).collect(),
         };
+        let expired = has_news.then(|| expired_everywhere(ctx, log));
+        let freed = Freed { trims: trimmed, expired, manifest_bytes: manifest.len(), swept };
         self.running = Some((
             ticket,
             Published {
@@ -667,8 +664,7 @@ impl Publisher {
                 undo_end,
                 regions: Regions::now(ctx),
                 settings_revision,
-                trimmed,
-                swept,
+                freed,
                 ends_knock,
                 began: ctx.now,
             },
@@ -688,7 +684,6 @@ impl Publisher {
         };
         let [unnamed, named] = self.waiting_since;
         if let BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }) = outcome {
-            self.swept.get_or_insert_with(|| (published.swept.clone(), now + SWEPT_DELAY));
             (self.published, self.written) = (published, manifest.map(|as_of| (as_of, now)));
             self.waiting_since = [unnamed, None];
         } else {

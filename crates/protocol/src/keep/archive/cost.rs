@@ -6,6 +6,9 @@
 use crate::context::NodeContext;
 use crate::timeouts::POLL_SCALE_UNIT;
 
+/// A manifest may be written this many times in each `upload_after`.
+pub(super) const MANIFESTS_PER_INTERVAL: u32 = 4;
+
 /// The default `upload_after` reaches this.
 const MAX_POLL_SCALE: u32 = 40;
 

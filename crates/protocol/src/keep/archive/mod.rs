@@ -24,6 +24,7 @@ mod scrub_pace;
 mod scrubber;
 mod spot_check;
 mod surveyor;
+mod sweeper;
 mod uploader;
 mod witness;
 
@@ -199,7 +200,13 @@ impl Archiver {
         self.uploader.handle_records(ctx, stream, ticket, answer);
     }
 
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: BucketOutcome) {
+        if let Some((lane, archivist)) = self.archivists.iter_mut().find(|(_, it)| it.sweeper.awaits(ticket))
+        {
+            self.surveyor.overhear(*lane, &outcome);
+            return archivist.sweeper.handle_outcome(ctx, outcome);
+        }
+        let outcome = &outcome;
         let has_succeeded = !matches!(outcome, BucketOutcome::Failed);
         let is_manifest = self.archivists.values().any(|it| it.is_writing(ticket));
         if self.marker.running == Some(ticket) {
