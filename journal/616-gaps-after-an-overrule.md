@@ -26,6 +26,9 @@ Holding the lane shut until then would save the second, but would add a wait on 
 
 A participant learns of a lost decision by `AbortInDoubt`. That was first a field of `Abort`, marked as new in format 8. Steps of agreement are encoded with no version, so the field was dropped on the way, and the script for it failed.
 
+The lists alone marked shards after overrules that lost nothing ([BUG-4147](bug-4147-an-overrule-that-loses-nothing-leaves-a-gap.md)). So each report also has the commits that its lane follows, and the lists count only if one of those is missing.
+That test was too coarse by itself, but it is exact when nothing is lost, which is where the lists are wrong.
+
 ## The cost
 
 A record of atomic entries grows by a few bytes for each distinct shard of another lane, and each replica updates a map for each. [662](662-a-record-summarizes-its-entries.md#the-list-of-shared-shards) puts that at about 0.04 cores at 3M appends a second.

@@ -25,9 +25,13 @@ pub(crate) struct Remembered {
 impl NodeContext {
     /// C10: a head has said that this record is committed. A straggler from another controller may be of a lost history.
     pub fn hear_of_commit(&mut self, record: Anchor) {
-        if ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch {
+        if self.is_of_present_controller(record) {
             self.known.remembered.has_unsaved_commits |= self.known.remembered.commits.raise(record);
         }
+    }
+
+    pub fn is_of_present_controller(&self, record: Anchor) -> bool {
+        ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch
     }
 
     /// C10: vouches to a client that this local record is committed.

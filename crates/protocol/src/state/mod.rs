@@ -62,7 +62,7 @@ pub(crate) use self::retention::{
     RetentionState, TrimPoint, age_ms,
 };
 pub(crate) use self::seen_commits::SeenCommits;
-pub(crate) use self::shared_entries::{LostCopies, SharedInRecord, SharedWith};
+pub(crate) use self::shared_entries::{LostCopies, SharedInRecord, SharedWith, Standing};
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
 pub(crate) use self::totals::{ShardTotal, Tallied, Tally, Totals};

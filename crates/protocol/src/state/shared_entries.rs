@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, Layout, Shard, Stamp, TopicId, Wire};
+use sennit_wire::{Lane, Layout, Position, Shard, Stamp, TopicId, Wire};
+
+use super::SeenCommits;
 
 /// Beyond this many shards, the older half is forgotten.
 const MAX_SHARDS: usize = 4096;
@@ -34,6 +36,17 @@ pub(crate) struct SharedWith {
     pub forgotten: Stamp,
     /// From the epoch lane: each topic's count of shards, since the overruled lane may have lost all word of a topic.
     pub topics: Vec<(TopicId, u32)>,
+    pub standing: Standing,
+}
+
+/// How a lane's log stands to the other lanes' logs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Standing {
+    pub last: Position,
+    /// It has acted on no step of agreement from beyond these records (C10).
+    pub follows: SeenCommits,
+    /// [`LostCopies::through`], if the lane has itself been overruled.
+    pub lost_through: Stamp,
 }
 
 /// What an overruled lane has found itself to lack.
@@ -71,7 +84,7 @@ impl SharedEntries {
             shards: shards.filter(|(shard, _)| layout.has_held(lane, *shard)).collect(),
             decided: self.coordinators.get(&lane).copied().unwrap_or_default(),
             forgotten: self.forgotten.unwrap_or(clock),
-            topics: Vec::new(),
+            ..SharedWith::default()
         }
     }
 }

@@ -5,6 +5,9 @@
 //! inventories. That lane's first record has a [gap](sennit_wire::Gap) on each shard whose entry is beyond its log. Being in the
 //! log, the gap reaches other regions, the bucket and restores.
 //!
+//! Those reports are coarse, and cannot tell a lost copy from one that is still on its way. So they count only if some lane
+//! has lost a record that another has heard of.
+//!
 //! A lane that cannot say is taken to have shared an entry with every shard. The epoch lane lists the topics, since the
 //! overruled one may have lost all word of them. See journal/616.
 
@@ -34,6 +37,12 @@ pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let others = || layout.data_lanes().filter(|it| *it != lane);
     let reports = Vec::from_iter(others().flat_map(|other| reports(ctx, other, lane)));
 
+    let is_unsaid = reports.iter().any(|it| it.forgotten > watermark)
+        || !others().all(|other| has_told(ctx, other, lane));
+    if !is_unsaid && has_every_step(ctx, lane, watermark, &reports) {
+        return;
+    }
+
     let (mut shards, mut stamps) = (BTreeSet::<Shard>::new(), Vec::new());
     for &(shard, stamp) in reports.iter().flat_map(|it| &it.shards) {
         if stamp > if builder.agreements.has_reservation_on(shard) { watermark } else { clock } {
@@ -42,8 +51,7 @@ pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
         }
     }
     stamps.extend(reports.iter().map(|it| it.decided).filter(|stamp| *stamp > clock));
-    if reports.iter().any(|it| it.forgotten > watermark) || !others().all(|other| has_told(ctx, other, lane))
-    {
+    if is_unsaid {
         shards.extend(all_shards(ctx, builder));
         let holdings = layout.all_lanes().flat_map(|lane| RangeMap::holdings(ctx, ctx.local(lane)));
         let ranges = holdings.flat_map(|(_, it)| &it.ranges).filter(|(_, state)| state.is_verified());
@@ -53,6 +61,26 @@ pub(super) fn mark(ctx: &NodeContext, builder: &mut RecordBuilder) {
         tracing::warn!(%lane, shards = shards.len(), "the lane may have lost its copies of atomic entries");
         builder.mark_lost_copies(ctx, shards.into_iter().collect(), through);
     }
+}
+
+/// Whether every reservation, decision and copy that some lane has acted on is still in its own lane's log. The open
+/// agreements then end as after any failover.
+///
+/// Every lane counts, and not only the overruled one: two participants hear of each other only through their coordinator.
+fn has_every_step(ctx: &NodeContext, lane: Lane, watermark: Stamp, all_reports: &[&SharedWith]) -> bool {
+    let is_whole = |other: Lane| {
+        let last = match other == lane {
+            true => ctx.store.last(lane),
+            false => reports(ctx, other, lane).map(|it| it.standing.last).max().unwrap_or_default(),
+        };
+        // A lane that serves may have moved on since its report. If it has lost anything, that report says so.
+        let has_opened = other != lane
+            && RangeMap::is_serving(ctx, other)
+            && ctx.map.placement(other).is_some_and(|it| it.generation() == last.generation);
+        has_opened || all_reports.iter().all(|it| it.standing.follows.get(&other) <= Some(&last))
+    };
+    all_reports.iter().all(|it| it.standing.lost_through <= watermark)
+        && ctx.setup.layout.data_lanes().all(is_whole)
 }
 
 /// The lane's numbered shards, and those of each topic that it or the epoch lane knows of.

@@ -293,7 +293,12 @@ impl Head {
             self.query_clock(ctx, Stamp::new(Epoch(0), 0, from, ctx.setup.origin));
         }
         self.wait_queue.wake(BlockedOn::Clock);
-        ctx.hear_of_commit(Anchor { lane: from, position: clock_update.position });
+        let commit = Anchor { lane: from, position: clock_update.position };
+        // A8: a lane follows the record behind each step that it acts on. The steps will be repeated.
+        if !ctx.is_of_present_controller(commit) {
+            return;
+        }
+        ctx.hear_of_commit(commit);
         for step in steps.iter() {
             match step {
                 // C11: the lane may have reported its final epoch. The coordinator gives up in time.

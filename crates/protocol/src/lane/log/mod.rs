@@ -19,7 +19,7 @@ use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
     Anchor, Epoch, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record,
-    RegionUuid, Rope, Stream, StreamState, UnshippedReport, Wire,
+    RegionUuid, Rope, Stamp, Stream, StreamState, UnshippedReport, Wire,
 };
 
 pub(crate) use self::catch_up_parts::CatchUpParts;
@@ -38,7 +38,7 @@ use crate::messages::{
 };
 use crate::state::{
     Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, EntryTimes, GenerationHistory,
-    LaneState, RunName, SharedWith,
+    LaneState, RunName, SeenCommits, SharedWith, Standing,
 };
 
 #[derive(Debug)]
@@ -121,27 +121,37 @@ impl Log {
         let overruled = ctx.map.placements().filter(|(lane, it)| it.overruled && *lane != self.lane);
         let report = |(lane, _)| {
             let mut shared = self.state.shared.clone();
+            let mut lost_through = self.state.lost_copies.as_ref().map_or(Stamp::ZERO, |it| it.through);
             for change in ctx.store.tail(self.lane).flat_map(Change::all_in).flatten() {
-                if let Change::Shared(in_record) = change {
-                    shared.apply(*in_record);
+                match change {
+                    Change::Shared(in_record) => shared.apply(*in_record),
+                    Change::LostCopies(lost) => lost_through = lost.through,
+                    _ => {}
                 }
             }
             let last = ctx.store.tail(self.lane).next_back().map_or(ctx.tip(self.lane), Record::stream_state);
             let living = self.state.catalogue.topics.iter().filter(|(_, it)| !it.is_deleted());
             let topics = living.map(|(id, it)| (*id, it.definition.shards)).collect();
-            (lane, SharedWith { topics, ..shared.with(ctx.setup.layout, lane, last.clock) })
+            let standing = Standing { last: last.position, follows: self.known_commits(ctx), lost_through };
+            (lane, SharedWith { topics, standing, ..shared.with(ctx.setup.layout, lane, last.clock) })
         };
         overruled.map(report).collect()
     }
 
     /// C10: has the node know of every commit that the state or the tail follows.
     pub fn recall_commits(&self, ctx: &mut NodeContext) {
+        ctx.known.remembered.commits = self.known_commits(ctx);
+    }
+
+    /// The commits that the state or the tail follows, and those that the node has heard of.
+    fn known_commits(&self, ctx: &NodeContext) -> SeenCommits {
         let mut commits = self.state.commits.clone();
         let changes = ctx.store.tail(self.lane).flat_map(Change::all_in).flatten();
         changes.for_each(|change| change.apply_to_commits(&mut commits));
-        for (lane, position) in commits.iter() {
-            ctx.known.remembered.commits.raise(Anchor { lane, position });
+        for (lane, position) in ctx.known.remembered.commits.iter() {
+            commits.raise(Anchor { lane, position });
         }
+        commits
     }
 
     /// The region's region UUID, if the state or the tail has it.
