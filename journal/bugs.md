@@ -490,7 +490,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3784](bug-3784-a-fenced-writer-appended-after-an-overrule.md) | critical | fixed | A fenced writer appended again after an overrule |
 | [3785](bug-3785-an-accepted-loss-ended-kafka-groups.md) | high | fixed | An accepted loss ended unrelated Kafka groups and state machines |
 | [3786](bug-3786-a-restore-moved-offsets.md) | critical | fixed | A restore moved the offsets of entries before trimmed ones |
-| [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | **open** | Beside a retired region, an overruled lane never serves |
+| [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | fixed | Beside a retired region, an overruled lane never served |
 | [3790](bug-3790-a-deletion-overtook-the-copy.md) | critical | fixed | A deletion overtook the entries before it |
 | [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | **open** | One token's connections held a gateway's thread for seconds |
 | [3801](bug-3801-a-batch-was-decompressed-before-its-grant-was-checked.md) | medium | fixed | A batch was decompressed before its grant was checked |

@@ -5,7 +5,7 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Cluster, Decoder, Record, RegionSettings, STORE_FORMAT, Schema, Wire};
+use sennit_wire::{Cluster, Decoder, Record, RegionSettings, STORE_FORMAT, Schema, Split, Wire};
 
 use crate::config::Tuning;
 use crate::keep::archive::LaneManifest;
@@ -48,6 +48,13 @@ pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
 pub fn settings_in(record: &Record) -> Option<RegionSettings> {
     let settings = |change| if let Change::Settings(settings) = change { Some(*settings) } else { None };
     Change::all_in(record).flatten().filter_map(settings).last()
+}
+
+/// For a simulator's checks: the splits that the record logs.
+pub fn splits_in(record: &Record) -> impl Iterator<Item = Split> {
+    Change::all_in(record)
+        .flatten()
+        .filter_map(|it| if let Change::Split(split) = it { Some(split) } else { None })
 }
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {

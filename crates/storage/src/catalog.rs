@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Cutoffs, Epoch, EpochVector, Index, Record, Stamp, Stream, StreamState};
+use sennit_wire::{Cutoffs, Epoch, EpochVector, Index, Lane, Origin, Record, Stamp, Stream, StreamState};
 
 use crate::cache::Cache;
 use crate::extent_map::{Bound, ExtentId, ExtentMap, Piece};
@@ -195,6 +195,11 @@ fn begins_backlog(shipped: &EpochVector, before: &StreamState, record: &Record) 
 }
 
 impl Catalog {
+    /// The lanes in which it has a stream of this origin, ascending.
+    pub fn lanes_of(&self, origin: Origin) -> Vec<Lane> {
+        self.streams.keys().filter(|stream| stream.origin == origin).map(|stream| stream.lane).collect()
+    }
+
     pub fn stream(&mut self, stream: Stream) -> &mut StreamLog {
         self.streams.get_or_default(stream)
     }

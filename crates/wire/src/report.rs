@@ -232,6 +232,8 @@ pub struct ReplicaReport {
     pub untimed_through: Epoch,
     /// At the head, in a region that is being retired: the epoch of the lane's last append, once it can have no other.
     pub final_epoch: Option<Epoch>,
+    /// A split has given the lane shards, and it takes no appends until its parent has handed them over.
+    pub awaits_handover: bool,
 }
 
 impl ReplicaReport {

@@ -416,6 +416,9 @@ pub enum AdminCommand {
     /// [`Self::Found`], for a region that is added to a cluster. `elders` has bit N set if origin N was founded earlier.
     /// The region serves no topic and no writer's name until it knows what those regions knew.
     Join { elders: u16 },
+    /// Has the whole cluster split its lanes until so many have shards. It is ignored if there are as many already, or if
+    /// that is above [`Layout::max_lanes`](crate::Layout::max_lanes).
+    Grow { lanes: u16 },
 }
 
 /// Where a region's lanes are.
@@ -438,6 +441,13 @@ pub struct Routes {
     /// For [`ProducerId::after_restores`](crate::ProducerId::after_restores).
     pub restores: u32,
     pub numberings: crate::OffsetNumberings,
+    /// Every region's, as far as the node knows. They do not depend on `version`. A node sends new ones before anything
+    /// that it has committed since (X4).
+    pub splits: crate::Splits,
+    /// How many data lanes the region has been asked to grow to. Zero if it has never been asked.
+    pub wanted_lanes: u16,
+    /// How many data lanes have opened in the region, whether or not they have shards yet.
+    pub open_lanes: u16,
 }
 
 impl Routes {

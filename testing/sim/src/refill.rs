@@ -144,7 +144,7 @@ impl Refill {
     }
 
     fn streams(&self) -> Vec<Stream> {
-        let (lanes, regions) = (self.world.cluster.layout().all_lanes(), self.world.regions());
+        let (lanes, regions) = (self.world.layout().all_lanes(), self.world.regions());
         lanes.flat_map(|lane| regions.iter().map(move |&origin| Stream { lane, origin })).collect()
     }
 

@@ -116,6 +116,7 @@ impl RunAdminCommand {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)
             }
             AdminCommand::StopAppends => controller.is_retiring,
+            AdminCommand::Grow { lanes } => report.routes.wanted_lanes >= lanes,
             AdminCommand::AdoptBucket => {
                 controller.leader == Some(report.node) && !report.bucket.is_inherited
             }

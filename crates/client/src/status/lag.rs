@@ -83,14 +83,19 @@ impl Lag {
     pub(super) fn between(origin: Origin, to: &RegionReports, asked: &[RegionReports]) -> Self {
         let region = |origin| asked.iter().find(|region| region.origin == origin);
         let from = region(origin);
-        let layout = to.cluster.layout();
+        // Either may have yet to hear of the other's split.
+        let layout = from
+            .map(|it| it.layout)
+            .filter(|it| it.lane_count() > to.layout.lane_count())
+            .unwrap_or(to.layout);
         let tips = layout.all_lanes().flat_map(|lane| to.replicas(lane));
         let heard = from.into_iter().flat_map(|from| from.views_of(to.origin)).map(|view| view.admitted);
         let admitted = tips.map(|replica| replica.tip.deps[origin]).chain(heard).max().unwrap_or_default();
         // The epoch lane lags when a topic has yet to arrive.
         let lanes: Vec<_> =
             layout.all_lanes().map(|lane| LaneLag::new(lane, origin, from, to, admitted)).collect();
-        let is_serving = |from: &RegionReports| layout.all_lanes().all(|lane| from.waiting(lane).is_none());
+        let is_serving =
+            |from: &RegionReports| from.layout.all_lanes().all(|lane| from.waiting(lane).is_none());
         let is_impostor = to.views_of(origin).any(|view| view.is_recreated);
         let mut lag = Self {
             from: to.region_name(origin),
@@ -140,6 +145,6 @@ impl Lag {
 
 /// One lane that is not serving holds back all of its region's traffic, in both directions.
 fn waiting_lane(region: &RegionReports) -> Option<String> {
-    let mut lanes = region.cluster.layout().all_lanes();
+    let mut lanes = region.layout.all_lanes();
     lanes.find_map(|lane| Some(format!("{} is waiting: {}", region.lane_name(lane), region.waiting(lane)?)))
 }

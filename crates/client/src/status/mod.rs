@@ -1,6 +1,7 @@
 //! The state of a whole cluster, pieced together from its nodes' reports.
 
 mod display;
+mod growth;
 mod lag;
 mod region;
 mod settings;
@@ -105,6 +106,10 @@ pub struct RegionStatus {
     pub settings: Option<SettingsStatus>,
     /// None if it has no bucket.
     pub bucket: Option<BucketStatus>,
+    /// How many lanes take its appends.
+    pub lanes: u16,
+    /// What it waits for, if the cluster has been asked to grow and it has yet to finish.
+    pub growing: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -361,6 +366,7 @@ impl Status {
         let living: Vec<_> = regions.iter().filter(|region| !is_retired(region.origin)).collect();
         status.problems.extend(rival_retirements(&regions));
         twins::describe(&living, &mut status);
+        growth::describe(&living, &mut status);
         if living.iter().any(|region| region.knows_unlisted_region()) {
             status
                 .problems

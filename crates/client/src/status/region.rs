@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use sennit_wire::{
-    BucketMismatch, Cluster, ControllerReport, Damage, Lane, NodeId, NodeInfo, Origin, RegionReport,
-    RegionSettings, ReplicaReport, Report, Route,
+    BucketMismatch, Cluster, ControllerReport, Damage, Lane, Layout, NodeId, NodeInfo, Origin, RegionReport,
+    RegionSettings, ReplicaReport, Report, Route, Splits,
 };
 
 use super::{
@@ -29,6 +29,8 @@ pub struct RegionReports<'a> {
     pub cluster: &'a Cluster,
     pub origin: Origin,
     pub name: String,
+    /// With the splits that its nodes know of.
+    pub layout: Layout,
     nodes: &'a Reports,
     /// The report with the newest routes, from the controller's leader if it gave one.
     newest: Option<&'a Report>,
@@ -44,7 +46,11 @@ impl<'a> RegionReports<'a> {
                 report.controller.leader.is_some(),
             )
         });
-        Self { cluster, origin, name: region_name(cluster, origin), nodes, newest }
+        let mut splits = Splits::default();
+        let reports = nodes.iter().filter_map(|(_, report)| report.as_ref());
+        reports.filter(|it| !it.controller.is_stopped).for_each(|it| splits.merge(&it.routes.splits));
+        let layout = cluster.layout().of(origin).with_splits(&splits);
+        Self { cluster, origin, name: region_name(cluster, origin), layout, nodes, newest }
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &'a Report> + use<'a> {
@@ -64,7 +70,7 @@ impl<'a> RegionReports<'a> {
     }
 
     fn epoch_lanes_head(&self) -> Option<&'a Report> {
-        let lane = self.cluster.layout().epoch_lane();
+        let lane = self.layout.epoch_lane();
         let head = *self.route(lane)?.replicas.first()?;
         self.replica(head, lane).filter(|replica| replica.head && replica.waiting.is_none())?;
         self.report(head)
@@ -150,7 +156,7 @@ impl<'a> RegionReports<'a> {
     }
 
     pub fn lane_name(&self, lane: Lane) -> String {
-        match lane == self.cluster.layout().epoch_lane() {
+        match lane == self.layout.epoch_lane() {
             true => format!("{}'s epoch lane", self.name),
             false => format!("{}'s lane {lane}", self.name),
         }
@@ -268,7 +274,7 @@ impl<'a> RegionReports<'a> {
             let head = self.route(lane).and_then(|route| self.replica(*route.replicas.first()?, lane));
             head.is_some_and(|head| head.refuses_producers)
         };
-        if self.cluster.layout().all_lanes().any(refuses_producers) {
+        if self.layout.all_lanes().any(refuses_producers) {
             status.warnings.push(format!(
                 "{} has no room for more idempotent producers; reuse producers, or raise `remembered_producers`",
                 self.name
@@ -302,6 +308,8 @@ impl<'a> RegionReports<'a> {
             unavailable_ranges: history.unavailable_ranges,
             settings: self.last_known_settings().map(|settings| SettingsStatus::new(settings, &self.name)),
             bucket,
+            lanes: self.layout.lanes_in(self.origin),
+            growing: None,
         });
     }
 
@@ -394,7 +402,7 @@ impl<'a> RegionReports<'a> {
         // Nor does a bucket that has lost something have everything.
         let is_known = !is_unchecked
             && buckets().all(|it| it.is_set && it.lost_records == 0 && !it.lacks_identity)
-            && self.cluster.layout().all_lanes().all(|lane| self.waiting(lane).is_none());
+            && self.layout.all_lanes().all(|lane| self.waiting(lane).is_none());
         let lag_ms = if is_known { lag_ms } else { lag_ms.max(1) };
         let ages = buckets().map(|it| it.scrub_age_ms.filter(|_| is_known)).collect::<Option<Vec<_>>>();
         let scrub_age_ms = ages.and_then(|ages| ages.into_iter().max());
@@ -529,7 +537,7 @@ impl<'a> RegionReports<'a> {
             let trims = self.replicas(lane).flat_map(|replica| &replica.trimmed);
             trims.filter(|(of, _)| *of == origin).map(|(_, last)| last.entries).max().unwrap_or_default()
         };
-        let entries = |origin| self.cluster.layout().all_lanes().map(|lane| in_lane(lane, origin)).sum();
+        let entries = |origin| self.layout.all_lanes().map(|lane| in_lane(lane, origin)).sum();
         let trimmed =
             self.cluster.origins().map(|origin| (region_name(self.cluster, origin), entries(origin)));
         trimmed.filter(|(_, entries)| *entries > 0).collect()
@@ -579,7 +587,7 @@ impl<'a> RegionReports<'a> {
     }
 
     fn describe_lanes(&self, controller: &ControllerReport, problems: &mut Vec<String>, status: &mut Status) {
-        let layout = self.cluster.layout();
+        let layout = self.layout;
         for lane in layout.all_lanes() {
             let (described, name) = (self.describe_lane(lane, controller), self.lane_name(lane));
             let mut damaged: Vec<_> = self.replicas(lane).flat_map(|replica| &replica.damaged).collect();
@@ -625,11 +633,8 @@ impl<'a> RegionReports<'a> {
         LaneStatus {
             region: self.name.clone(),
             lane: lane.0,
-            shards: self
-                .cluster
-                .layout()
-                .of(self.origin)
-                .shards_of(lane)
+            shards: (self.layout.shards_of(lane))
+                .filter(|shard| self.layout.lane_of(*shard) == lane)
                 .map(|shard| shard.number())
                 .collect(),
             generation: route.generation.0,

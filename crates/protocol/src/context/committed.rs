@@ -52,7 +52,8 @@ impl<'a> CommittedStream<'a> {
 
     /// Whether this node's copy ends before what the region has admitted.
     pub fn lacks_admitted(self) -> bool {
-        self.tip().closed < self.ctx.tip(self.stream.lane).deps[self.stream.origin]
+        let Self { ctx, stream } = self;
+        self.tip().closed < ctx.needed_epoch(stream, ctx.tip(stream.lane).deps[stream.origin])
     }
 }
 

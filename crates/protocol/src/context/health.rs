@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_storage::Store;
-use sennit_wire::{Lane, Layout, Time};
+use sennit_wire::{Lane, Time};
 
 use super::NodeContext;
 use super::lag::Lag;
@@ -39,7 +39,7 @@ pub(crate) struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub fn new(layout: Layout) -> Self {
+    pub fn new() -> Self {
         Self {
             sync_times: SyncTimes::default(),
             peak_sent: Default::default(),
@@ -48,16 +48,20 @@ impl HealthMonitor {
             work: VecDeque::new(),
             state_writes: StateWrites::default(),
             writing_since: None,
-            sent_bytes: layout.all_lanes().map(|_| 0).collect(),
+            sent_bytes: Vec::new(),
         }
     }
 
     pub fn record_sent(&mut self, lane: Lane, bytes: u64) {
-        self.sent_bytes[usize::from(lane.0)] += bytes;
+        let lane = usize::from(lane.0);
+        if self.sent_bytes.len() <= lane {
+            self.sent_bytes.resize(lane + 1, 0);
+        }
+        self.sent_bytes[lane] += bytes;
     }
 
     pub fn sent_bytes(&self, lane: Lane) -> u64 {
-        self.sent_bytes[usize::from(lane.0)]
+        self.sent_bytes.get(usize::from(lane.0)).copied().unwrap_or(0)
     }
 
     /// The recent peak of its live traffic.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes, Stream, Time};
+use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes, Split, Stream, Time};
 
 use super::{NodeContext, Paths, Relays};
 use crate::messages::{Advert, Message, Referral, RegionPing, RegionPong, ShippingMessage};
@@ -115,6 +115,22 @@ impl RemoteRegions {
     /// The highest that any region has given.
     pub fn restored_numbering(&self) -> sennit_wire::RestoredNumbering {
         self.regions.values().map(|it| it.routes.numberings.restored).max().unwrap_or_default()
+    }
+
+    /// The most data lanes that any region has been asked for.
+    pub fn wanted_lanes(&self) -> u16 {
+        self.regions.values().map(|it| it.routes.wanted_lanes).max().unwrap_or(0)
+    }
+
+    /// How many data lanes the region has said to be open.
+    pub fn open_lanes(&self, region: Origin) -> u16 {
+        self.regions.get(&region).map_or(0, |it| it.routes.open_lanes)
+    }
+
+    /// The origin's splits, as the regions of this cluster's present life have told of them. Some may be repeated.
+    pub fn splits_of(ctx: &NodeContext, origin: Origin) -> impl Iterator<Item = Split> {
+        let routes = ctx.known.regions.regions.iter().filter(|(region, _)| ctx.may_exchange_with(**region));
+        routes.flat_map(|(_, it)| it.routes.splits.iter()).filter(move |split| split.origin == origin)
     }
 
     /// The lane's replicas in that region, the head first.
@@ -264,8 +280,7 @@ impl RemoteRegions {
     ) {
         // Until a lane has committed something, a power cut could make the region forget its region UUID.
         if ctx.map.has_history() {
-            let routes = supersedes(ctx.map.routes_version(), known_routes)
-                .then(|| ctx.map.routes(&ctx.setup.cluster));
+            let routes = supersedes(ctx.map.routes_version(), known_routes).then(|| ctx.routes());
             let answer = RegionPong {
                 origin: ctx.setup.origin,
                 region_uuids: ctx.map.region_uuids,

@@ -86,6 +86,7 @@ impl PendingCommands {
             | AdminCommand::Retire(_)
             | AdminCommand::StopAppends
             | AdminCommand::AdoptBucket
+            | AdminCommand::Grow { .. }
             | AdminCommand::AcceptLoss(_)
             | AdminCommand::Finalize(_) => {}
         }

@@ -65,8 +65,7 @@ pub(crate) struct Controller {
 
 impl Controller {
     pub fn new(ctx: &NodeContext, info: NodeInfo, folder: FolderId, promised: ControllerEpoch) -> Self {
-        let logged =
-            ctx.setup.layout.all_lanes().map(|lane| ControllerEpoch::of(ctx.store.last(lane).generation));
+        let logged = ctx.lanes().map(|lane| ControllerEpoch::of(ctx.store.last(lane).generation));
         Self {
             location: Location { address: info.address.clone(), folder },
             info,
@@ -258,7 +257,7 @@ impl Controller {
         };
         !self.has_met_controller
             && !ctx.map.has_history()
-            && ctx.setup.layout.all_lanes().all(is_unused)
+            && ctx.lanes().all(is_unused)
             && heartbeat.timeline.has_diverged_from(&ctx.timeline())
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Heartbeat {
 /// What a node says of its own condition.
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct NodeHealth {
+    /// The splits that its serving replicas have committed, and that its map lacks.
+    pub new_splits: Vec<sennit_wire::Split>,
     /// It wants no lanes: it is stopping, or has records that some lane has gone on without.
     pub leaving: bool,
     /// How long its present write to disk has taken.

@@ -1,12 +1,13 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
 use sennit_wire::{
-    Epoch, EpochVector, Generation, Lane, Origin, Position, Shard, Stamp, TopicId, TopicRetention, Wire,
+    Epoch, EpochVector, Generation, Lane, Origin, Position, Shard, Splits, Stamp, TopicId, TopicRetention,
+    Wire,
 };
 
 use super::atomic::AtomicMessages;
 use super::retention::{HeadTime, Horizons, Usage};
-use crate::state::{Admission, ControllerEpoch, RaisedTopic, RegionUuids, Tally};
+use crate::state::{Admission, ControllerEpoch, KEPT_ADMISSIONS, RaisedTopic, RegionUuids, Tally};
 
 /// What a lane keeps of some topics.
 #[derive(Clone, Debug, Default, Wire)]
@@ -109,6 +110,10 @@ pub(crate) struct ClockUpdate {
     pub fence: Epoch,
     /// The newest committed record.
     pub position: Position,
+    /// How many splits the sender has logged.
+    pub split_count: u32,
+    /// All of those, or none in an update that only travels with the steps of atomic appends.
+    pub splits: Splits,
 }
 
 impl ClockUpdate {
@@ -116,6 +121,11 @@ impl ClockUpdate {
     pub fn admissions_after(&self, count: u64) -> Option<&[Admission]> {
         let missed = usize::try_from(self.count.checked_sub(count)?).ok()?;
         self.latest.get(self.latest.len().checked_sub(missed)?..)
+    }
+
+    /// How many admissions come before those that it has, if its sender keeps none of them.
+    pub fn forgotten_admissions(&self) -> Option<u64> {
+        self.count.checked_sub(KEPT_ADMISSIONS).filter(|_| self.latest.len() as u64 == KEPT_ADMISSIONS)
     }
 }
 
@@ -138,6 +148,8 @@ pub(crate) struct LaneProgress {
     pub generation: Generation,
     /// With that, the lane's newest committed record (C10).
     pub index: u64,
+    /// The lane has been given shards by a split, and has yet to commit what its parent knew of them (X3).
+    pub awaits_handover: bool,
 }
 
 /// The part of a copy that one controller epoch of its origin's controller wrote.

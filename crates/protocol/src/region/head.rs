@@ -50,7 +50,7 @@ impl Region {
         lane: &'a mut Replica,
     ) -> Option<(&'a mut RegionHead, &'a mut Head, &'a Log)> {
         self.head.get(lane, |head| RegionHead {
-            epochs: EpochAdvancer::new(ctx),
+            epochs: EpochAdvancer::new(ctx, head.draft().layout()),
             old_leases: OldLeases::new(&head.draft().state),
             deletions: DeletionFence::default(),
             announced: ctx.tip(ctx.setup.layout.epoch_lane()).clock.epoch(),
@@ -184,6 +184,7 @@ impl Region {
             && head.is_active(ctx)
         {
             region.old_leases.tick(ctx);
+            region.epochs.tick(ctx, head.draft());
             if ctx.is_period_start(TRIM_INTERVAL) {
                 region.deletions.query(ctx, &log.state.catalogue);
                 ask_lanes(ctx, head.draft());

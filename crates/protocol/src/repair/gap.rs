@@ -6,7 +6,7 @@
 //! |---|---|
 //! | Entries | A gap in each shard that has had any entry since the record before |
 //! | Admissions | One that comes as early as any could have, and depends on all that the next record does |
-//! | Definitions of topics | The whole catalogue |
+//! | Definitions of topics, and splits | The whole catalogue |
 
 use sennit_storage::{Answer, Query, Store, Want};
 use sennit_wire::{
@@ -15,7 +15,7 @@ use sennit_wire::{
 };
 
 use crate::context::NodeContext;
-use crate::state::LaneState;
+use crate::state::{LaneState, SplitEntry};
 
 /// Bounds the work that one pull causes. The next goes on from there.
 const MAX_GAP_RECORDS: usize = 16;
@@ -107,7 +107,10 @@ impl GapFiller {
             Vec::from_iter(layout.shards_of(lane).chain(of_topics).map(|shard| (shard, end.clock)))
         };
         let definitions = state.catalogue.topics.values().map(|it| it.definition.to_bytes());
-        let mut catalogue = Some(definitions.chain(state.name_owners.entries()));
+        let is_epoch_lane = loss.stream.lane == ctx.setup.layout.epoch_lane();
+        let splits = state.splits.iter().filter(|it| is_epoch_lane && it.origin == loss.stream.origin);
+        let splits = splits.map(|split| SplitEntry(split).to_entry());
+        let mut catalogue = Some(definitions.chain(state.name_owners.entries()).chain(splits));
         let gap_record = |first: Index| {
             let (last, mut marks) =
                 (loss.last.min(first + MAX_BUNDLED_RECORDS as u64 - 1), ChunksBuilder::default());

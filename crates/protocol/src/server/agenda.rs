@@ -4,7 +4,7 @@
 //! turn visit every lane in which the node has a role. So a change that nobody noted here is late by half an interval
 //! at most, and is never lost.
 
-use sennit_wire::{Lane, Layout};
+use sennit_wire::Lane;
 
 #[derive(Default)]
 pub(super) struct Agenda {
@@ -48,8 +48,8 @@ impl Agenda {
     }
 
     /// The lanes that are due, ascending. Inputs may name lanes that do not exist.
-    pub fn take_due(&mut self, layout: Layout) -> &[Lane] {
-        self.due.retain(|lane| layout.has_lane(*lane));
+    pub fn take_due(&mut self, lanes: u16) -> &[Lane] {
+        self.due.retain(|lane| lane.0 < lanes);
         self.due.sort_unstable();
         self.due.dedup();
         let before = self.visited.len();

@@ -72,6 +72,7 @@ impl Server {
             }
             Input::Leave => {}
         }
+        self.follow_splits();
     }
 
     /// For a message of another node's, whichever way it has come.
@@ -402,7 +403,7 @@ impl Server {
 
     /// A node that has stopped routes nothing, since its map may have the higher number.
     pub(super) fn routes(&self) -> Routes {
-        let mut routes = Routes { outage: self.outage(), ..self.ctx.map.routes(&self.ctx.setup.cluster) };
+        let mut routes = Routes { outage: self.outage(), ..self.ctx.routes() };
         if self.controller.divergence.is_stopped() {
             routes.lanes.clear();
         }

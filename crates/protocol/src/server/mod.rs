@@ -4,6 +4,7 @@ mod agenda;
 mod idle;
 mod inputs;
 mod known_trims;
+mod lanes;
 mod report;
 mod round;
 mod stalls;
@@ -148,6 +149,7 @@ impl Server {
                 ranges: RangeMap::new(tuning.replicas),
                 damaged: BTreeMap::new(),
                 may_mark_bucket_until: Time(0),
+                may_have_new_splits: true,
             },
             store,
             stream_users: Default::default(),
@@ -158,7 +160,7 @@ impl Server {
                 scheduler: Scheduler::default(),
                 disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
             },
-            health: HealthMonitor::new(cluster.layout()),
+            health: HealthMonitor::new(),
             random: fastrand::Rng::with_seed(boot_id.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
@@ -166,12 +168,13 @@ impl Server {
                 me: Member { node, boot_id },
                 origin,
                 layout: cluster.layout().of(origin),
+                lanes: recovered.lanes.keys().fold(cluster.lanes + 1, |count, lane| count.max(lane.0 + 1)),
                 cluster,
                 tuning,
                 spare_signing_key,
             },
         };
-        let lanes = ctx.setup.layout.all_lanes();
+        let lanes = ctx.lanes();
         let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &mut ctx);
         let replicas = lanes.map(replica).collect::<Result<_, _>>()?;
         let mut server = Self {
@@ -181,7 +184,7 @@ impl Server {
             agenda: Agenda::default(),
             region: Region::default(),
             counter: Counter::default(),
-            retention: Retention::new(&ctx),
+            retention: Retention::default(),
             // The addresses in this map are not followed, since the cluster file may be newer.
             followed: Arc::new(ClusterMap { nodes: ctx.map.nodes.clone(), ..ClusterMap::default() }),
             ctx,
@@ -244,11 +247,11 @@ impl Server {
         tracing::warn!("the data folder is from a founding that stored nothing, so it counts as empty");
         // What its lanes have said must not go out under another UUID.
         self.ctx.flush_outbox();
-        for (lane, replica) in self.ctx.setup.layout.all_lanes().zip(&mut self.replicas) {
+        for (lane, replica) in self.ctx.lanes().zip(&mut self.replicas) {
             self.ctx.store.drop_tail(lane);
             *replica = Replica::new(lane, None, &mut self.ctx).expect("an empty log has no state to decode");
         }
-        (self.region, self.retention) = (Region::default(), Retention::new(&self.ctx));
+        (self.region, self.retention) = (Region::default(), Retention::default());
         self.checkpoint();
         self.controller.forget_founding(&mut self.ctx);
         self.ctx.known.regions = RemoteRegions::default();
@@ -259,6 +262,8 @@ impl Server {
         if Arc::ptr_eq(&self.followed, &self.ctx.map) {
             return;
         }
+        self.ctx.known.may_have_new_splits = true;
+        self.follow_splits();
         let ctx = &mut self.ctx;
         let before = std::mem::replace(&mut self.followed, ctx.map.clone());
         for (node, (info, _)) in &self.followed.nodes {
@@ -285,7 +290,7 @@ impl Server {
         Handovers::offer(ctx, &before, &self.senders);
         ctx.known.ranges.is_stale = true;
         let (old, new) = (before.routes(&ctx.setup.cluster), ctx.map.routes(&ctx.setup.cluster));
-        if old.lanes != new.lanes
+        if (old.lanes != new.lanes || old.open_lanes != new.open_lanes)
             && ctx.map.placement(ctx.setup.layout.epoch_lane()).is_some_and(|it| it.head() == ctx.setup.me)
         {
             RemoteRegions::announce_routes(ctx);

@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use sennit_storage::Store;
-use sennit_wire::{DiskReport, Epoch, Index, Lane, NodeId, PEER_VERSION, ReplicaReport, Report, Stream};
+use sennit_wire::{
+    DiskReport, Epoch, Index, Lane, Layout, NodeId, PEER_VERSION, ReplicaReport, Report, Stream,
+};
 
 use super::{Lifecycle, Server, epoch_lane};
 use crate::context::{RangeMap, RemoteRegions};
@@ -34,6 +36,7 @@ impl Server {
                 || it.log().prefetch_status(ctx).is_some()
         });
         NodeHealth {
+            new_splits: self.new_splits(),
             leaving: self.lifecycle != Lifecycle::Serving
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
             disk_busy_ms: ctx.health.disk_busy_ms(ctx.now),
@@ -66,6 +69,16 @@ impl Server {
         &self.ctx.store
     }
 
+    /// For a simulator's checks: every lane that it has a replica for.
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        self.ctx.lanes()
+    }
+
+    /// With the splits that it knows of.
+    pub fn layout(&self) -> Layout {
+        self.ctx.setup.layout
+    }
+
     /// For a simulator's fault model: the records that this node may be about to delete.
     pub fn releasing(&self) -> Option<(Stream, RangeInclusive<Index>)> {
         self.history.releasing(self.ctx.now)
@@ -73,7 +86,7 @@ impl Server {
 
     /// For a simulator's checks: whether it is a member of the lane that has seen its generation commit.
     pub fn is_member(&self, lane: Lane) -> bool {
-        self.replicas[usize::from(lane.0)].serves_reads()
+        self.replicas.get(usize::from(lane.0)).is_some_and(Replica::serves_reads)
     }
 
     /// For a simulator's checks: the newest epoch of a remote stream that it reports as copied.
@@ -83,7 +96,7 @@ impl Server {
 
     /// For a simulator's checks: whether it would give out what it holds of the lane.
     pub fn is_verified(&self, lane: Lane) -> bool {
-        self.replicas[usize::from(lane.0)].is_verified(&self.ctx)
+        self.replicas.get(usize::from(lane.0)).is_some_and(|it| it.is_verified(&self.ctx))
     }
 
     /// Every queue in the server. docs/reference/metrics.md says what each waits for.

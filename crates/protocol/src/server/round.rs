@@ -111,7 +111,7 @@ impl Server {
         self.follow_map();
         self.mirrors.advance(&mut self.ctx, &self.replicas);
         let mut has_opened = false;
-        for &lane in self.agenda.take_due(self.ctx.setup.layout) {
+        for &lane in self.agenda.take_due(self.ctx.setup.lanes) {
             let replica = &mut self.replicas[usize::from(lane.0)];
             // A client that heard of the new generation elsewhere has already sent again, to no avail.
             if replica.take_deposed() {
@@ -122,6 +122,7 @@ impl Server {
             self.counter.answer_runs(&mut self.ctx, replica);
             has_opened |= !was_active && replica.is_active(&self.ctx);
         }
+        self.follow_splits();
         let epoch_replica = epoch_lane_mut(&self.ctx, &mut self.replicas);
         self.region.advance(&mut self.ctx, epoch_replica);
         if self.region.take_are_horizons_due() {

@@ -122,6 +122,14 @@ impl Mirror {
         bytes
     }
 
+    /// Ends a copy whose rest is lost.
+    pub fn end_with(&mut self, ctx: &mut NodeContext, stand_in: Record) {
+        let stream = stand_in.header().stream;
+        (self.receiver, ctx.known.ranges.is_stale) = (None, true);
+        ctx.store.add(stand_in);
+        self.record_stored(&ctx.store, stream);
+    }
+
     fn record_stored(&mut self, store: &Store, stream: Stream) {
         if !self.has_hole {
             self.unsynced.push_back((store.written(), store.tip(stream).closed));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
     BootId, Cluster, Generation, Lane, Layout, NodeId, NodeInfo, OffsetNumberings, Origin, PerOrigin,
-    Position, RegionUuid, RestoredNumbering, Route, Routes, Wire,
+    Position, RegionUuid, RestoredNumbering, Route, Routes, Splits, Wire,
 };
 
 use super::ancestry::{Ancestry, Timeline};
@@ -281,6 +281,12 @@ pub(crate) struct ClusterMap {
     /// Set as the region is founded, when no reader can hold an offset of its numbered shards.
     #[wire(since = 8)]
     pub has_shards_apart: bool,
+    /// How many data lanes an operator has asked for, here or in another region. Zero until then.
+    #[wire(since = 8)]
+    pub wanted_lanes: u16,
+    /// Those that some lane has committed. They are here too for nodes that have no lane, and for a lane that loses its log.
+    #[wire(since = 8)]
+    pub splits: Splits,
 }
 
 /// Who decided to go on without a node.
@@ -437,15 +443,20 @@ impl ClusterMap {
             max_entry_bytes: Some(cluster.max_entry_bytes),
             restores: self.restores,
             numberings: self.numberings(cluster.layout()),
+            splits: self.splits.clone(),
+            wanted_lanes: self.wanted_lanes,
+            open_lanes: self.open_lanes(),
         }
     }
 
+    /// How many data lanes have committed a record, counting from the first.
+    pub fn open_lanes(&self) -> u16 {
+        (self.lanes.iter().take_while(|it| it.active > Generation(0)).count() as u16).saturating_sub(1)
+    }
+
+    /// A shard has the numbering of its founding lane, wherever it has gone since.
     pub fn numberings(&self, layout: Layout) -> OffsetNumberings {
-        let mut lanes = Vec::new();
-        for (lane, placement) in self.placements().filter(|(lane, _)| layout.is_data_lane(*lane)) {
-            lanes.resize(lane.0.into(), 0);
-            lanes.push(placement.numbering);
-        }
+        let lanes = self.lanes.iter().take(layout.founding_lanes().into()).map(|it| it.numbering).collect();
         OffsetNumberings { restored: self.restored_numbering, lanes, has_shards_apart: self.has_shards_apart }
     }
 
@@ -453,8 +464,8 @@ impl ClusterMap {
     /// regions' entries among the region's own, on every shard.
     pub fn renumber(&mut self, layout: Layout, overruled: Lane) {
         let next = self.numberings(layout).next_for_lane().0;
-        for (lane, placement) in (0..).map(Lane).zip(&mut self.lanes) {
-            if layout.is_data_lane(lane) && (overruled == lane || overruled == layout.epoch_lane()) {
+        for (lane, placement) in (0..layout.founding_lanes()).map(Lane).zip(&mut self.lanes) {
+            if overruled == layout.epoch_lane() || layout.founding_ancestor(overruled) == lane {
                 assert!(next > placement.numbering, "N4: the numbering of lane {lane} did not rise");
                 placement.numbering = next;
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sennit_storage::OpenError;
-use sennit_wire::{BootId, Cluster, NodeId, NodeInfo, Origin, RestoredNumbering, STORE_FORMAT, Wire};
+use sennit_wire::{BootId, Cluster, NodeId, NodeInfo, Origin, RestoredNumbering, STORE_FORMAT, Splits, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
@@ -81,6 +81,7 @@ impl HardState {
         retired: BTreeSet<Origin>,
         restores: u32,
         restored_numbering: RestoredNumbering,
+        (wanted_lanes, splits): (u16, Splits),
     ) -> Bytes {
         let map = ClusterMap {
             version: MapVersion { controller_epoch: promised, number: 1 },
@@ -89,6 +90,8 @@ impl HardState {
             retired,
             restores,
             restored_numbering,
+            wanted_lanes,
+            splits,
             ..ClusterMap::default()
         };
         Self { promised, map, ..Self::default() }.to_versioned_bytes(STORE_FORMAT)

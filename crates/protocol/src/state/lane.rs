@@ -6,7 +6,8 @@ use bytes::Bytes;
 use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
     Anchor, Append, Decoder, Epoch, Index, Lane, Malformed, Numbering, Origin, OverrulePlace, Position,
-    Principal, ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Stamp, TopicId, Wire,
+    Principal, ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Split, Splits, Stamp, TopicId,
+    Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -100,6 +101,9 @@ pub(crate) struct LaneState {
     /// None unless an overrule has cost the lane an atomic entry, or its decision, that another lane may have.
     #[wire(since = 8)]
     pub lost_copies: Option<LostCopies>,
+    /// Every region's splits that this region had logged by the lane's epoch (X4).
+    #[wire(since = 8)]
+    pub splits: Splits,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -225,6 +229,11 @@ pub(crate) enum Change {
     Shared(Box<SharedInRecord>),
     #[wire(tag = 151, since = 8)]
     LostCopies(Box<LostCopies>),
+    #[wire(tag = 160, since = 8)]
+    Split(Split),
+    /// The lane goes on after so many of the region's admissions, since no lane keeps those that it lacks.
+    #[wire(tag = 161, since = 8)]
+    SkipAdmissions(u64),
 }
 
 impl Change {
@@ -292,6 +301,8 @@ impl LaneState {
             Change::RaisedTopic(id, topic) => drop(self.raised_topics.insert(id, *topic)),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
+            Change::SkipAdmissions(count) => self.admissions = Admissions { count, ..Admissions::default() },
+            Change::Split(split) => _ = self.splits.insert(split),
             Change::Fork(first) => self.generation_history.add_fork(first),
             Change::Succession(succession) => self.successions.push(succession),
             Change::Archive(origin, upload) => {

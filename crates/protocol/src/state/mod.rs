@@ -31,6 +31,7 @@ mod retention;
 mod seeded_map;
 mod seen_commits;
 mod shared_entries;
+mod split_entry;
 mod successions;
 mod tags;
 mod totals;
@@ -63,6 +64,7 @@ pub(crate) use self::retention::{
 };
 pub(crate) use self::seen_commits::SeenCommits;
 pub(crate) use self::shared_entries::{LostCopies, SharedInRecord, SharedWith, Standing};
+pub(crate) use self::split_entry::SplitEntry;
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
 pub(crate) use self::totals::{ShardTotal, Tallied, Tally, Totals};

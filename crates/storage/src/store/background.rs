@@ -49,7 +49,7 @@ impl Store {
             self.checkpoints.occupied_ms = Some(self.checkpoints.occupied_ms.unwrap_or(wall_ms).min(wall_ms));
         }
         // A busy lane's commits are proven by its next records. A quiet one needs a mark.
-        for lane in self.identity.layout.all_lanes() {
+        for lane in self.catalog.lanes_of(self.identity.origin) {
             let stream = self.local(lane);
             let log = self.catalog.stream(stream);
             let before = std::mem::replace(&mut log.tip_when_maintained, log.tip.index());

@@ -7,11 +7,11 @@ use fastrand::Rng;
 use sennit_wire::{Index, Lane, Record, Rope, Stream};
 
 use super::Store;
+use crate::Space;
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
 use crate::format::item::{ItemKind, MetaRecord};
 use crate::format::names::SegmentId;
-use crate::{Identity, Space};
 
 /// Each record of the open segment costs memory, and more at start-up, however small it is.
 const FULL_SEGMENT_ITEMS: u64 = 1 << 17;
@@ -233,7 +233,7 @@ impl Store {
     /// Ends the open segment with proof of its commits, so that it can be scanned alone.
     fn roll(&mut self) {
         let Some(number) = self.writer.open_segment() else { return };
-        for lane in self.identity.layout.all_lanes() {
+        for lane in self.catalog.lanes_of(self.identity.origin) {
             self.prove_commits(self.local(lane));
         }
         let segment = self.catalog.segment(number);
@@ -243,9 +243,10 @@ impl Store {
 
     /// Writes down how far each lane is committed, so that start-up finds no committed record in a tail.
     pub fn record_commits(&mut self) {
-        let Identity { layout, origin, .. } = self.identity;
         if self.space() == Space::Plenty {
-            layout.all_lanes().for_each(|lane| self.prove_commits(Stream { lane, origin }));
+            for lane in self.catalog.lanes_of(self.identity.origin) {
+                self.prove_commits(self.local(lane));
+            }
         }
     }
 

@@ -3,12 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, EpochVector, Layout, NodeId, Origin, Record, Stream};
+use sennit_wire::{Epoch, EpochVector, Lane, Layout, NodeId, Origin, Record, Stream};
 
 use super::Commits;
 
 pub struct Admissions {
-    layout: Layout,
     /// For each region.
     min_replicas: Vec<usize>,
     /// For each region and remote stream, the newest epoch that each node has ever had whole.
@@ -18,8 +17,8 @@ pub struct Admissions {
 }
 
 impl Admissions {
-    pub fn new(layout: Layout, min_replicas: Vec<usize>) -> Self {
-        Self { layout, min_replicas, copied: BTreeMap::new(), deps: BTreeMap::new() }
+    pub fn new(min_replicas: Vec<usize>) -> Self {
+        Self { min_replicas, copied: BTreeMap::new(), deps: BTreeMap::new() }
     }
 
     pub fn record_copied(&mut self, node: NodeId, region: Origin, stream: Stream, closed: Epoch) {
@@ -37,14 +36,15 @@ impl Admissions {
         newest.map(|(_, deps)| *deps).unwrap_or_default()
     }
 
-    pub fn judge(&mut self, commits: &Commits, record: &Record) {
+    pub fn judge(&mut self, layout: Layout, commits: &Commits, record: &Record) {
         let (Stream { lane, origin: region }, summary) = (record.header().stream, record.stream_state());
         let (epoch, deps) = (summary.clock.epoch(), summary.deps);
-        if lane == self.layout.epoch_lane() && deps != self.admitted_by(region) {
-            deps.iter().for_each(|(origin, admitted)| self.judge_admission(region, &deps, origin, admitted));
+        if lane == layout.epoch_lane() && deps != self.admitted_by(region) {
+            deps.iter()
+                .for_each(|(origin, admitted)| self.judge_admission(layout, region, &deps, origin, admitted));
             self.deps.entry(region).or_default().insert(epoch, deps);
         }
-        let opened = commits.tip(Stream { lane: self.layout.epoch_lane(), origin: region }).clock.epoch();
+        let opened = commits.tip(Stream { lane: layout.epoch_lane(), origin: region }).clock.epoch();
         assert!(
             epoch <= opened.max(Epoch(1)) && deps == self.deps_at(region, epoch),
             "E1: a lane disagrees with the epoch lane: \
@@ -52,8 +52,18 @@ impl Admissions {
         );
     }
 
-    fn judge_admission(&self, region: Origin, deps: &EpochVector, origin: Origin, admitted: Epoch) {
-        for lane in self.layout.all_lanes() {
+    fn judge_admission(
+        &self,
+        layout: Layout,
+        region: Origin,
+        deps: &EpochVector,
+        origin: Origin,
+        admitted: Epoch,
+    ) {
+        // X2: a lane has none of the origin's entries from before its split.
+        let has_begun =
+            |lane: &Lane| layout.first_epoch(Stream { lane: *lane, origin }).is_some_and(|it| it <= admitted);
+        for lane in layout.all_lanes().filter(has_begun) {
             let copies = self.copied.get(&(region, Stream { lane, origin })).into_iter().flatten();
             assert!(
                 copies.filter(|(_, closed)| **closed >= admitted).count()

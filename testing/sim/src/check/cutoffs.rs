@@ -36,7 +36,7 @@ pub fn obstacle(world: &World) -> Option<String> {
 
 fn would_serve(world: &World, node: NodeId, entry: &Entry) -> bool {
     let origin = entry.stamp.origin();
-    let stream = Stream { lane: world.cluster.layout().lane_at(entry.shard, entry.stamp), origin };
+    let stream = Stream { lane: world.layout().lane_at(entry.shard, entry.stamp), origin };
     world.server(node).map(|server| server.store()).is_some_and(|store| {
         store.holds(stream, entry.index..=entry.index) && store.cutoffs(stream).of(entry.shard) < entry.stamp
     })
@@ -62,7 +62,7 @@ pub fn judge_disks(world: &World) {
             let disk = world.disk(node).clone();
             let opened = Store::open(&disk, world.identity(node), world.shape.storage.clone(), 0, 0);
             let Ok((mut store, _)) = opened else { continue };
-            let lanes = world.cluster.layout().data_lanes();
+            let lanes = world.layout().data_lanes();
             for stream in
                 lanes.flat_map(|lane| world.cluster.origins().map(move |origin| Stream { lane, origin }))
             {

@@ -54,7 +54,7 @@ impl Flow {
                 self.excuse_slow_disks(world, region);
             }
             for origin in joined_to(&origins, &cuts, region).into_iter().filter(|origin| *origin != region) {
-                let lanes = world.cluster.layout().all_lanes();
+                let lanes = world.layout().all_lanes();
                 let newest =
                     lanes.map(|lane| world.checks.commits.tip(Stream { lane, origin }).newest_entry).max();
                 let admitted = world.checks.admissions.admitted_by(region)[origin];
@@ -86,7 +86,7 @@ impl Flow {
     fn excuse_slow_disks(&mut self, world: &World, region: Origin) {
         let servers: Vec<_> =
             world.nodes_of(region).into_iter().filter_map(|node| world.server(node)).collect();
-        let lanes = || world.cluster.layout().all_lanes();
+        let lanes = || world.layout().all_lanes();
         let tips =
             |lane, origin| servers.iter().map(move |server| server.store().tip(Stream { lane, origin }));
         let mut copying = Vec::new();
@@ -97,7 +97,12 @@ impl Flow {
             }
         }
         self.waits.retain(|&(waiting, origin), (admitted, _)| {
-            let is_ready = || lanes().all(|lane| tips(lane, origin).any(|tip| tip.closed > *admitted));
+            let has_begun = |lane: &_| {
+                let first = world.layout().first_epoch(Stream { lane: *lane, origin });
+                first.is_some_and(|first| first.0 <= admitted.0 + 1)
+            };
+            let is_ready =
+                || lanes().filter(has_begun).all(|lane| tips(lane, origin).any(|tip| tip.closed > *admitted));
             waiting != region || !(copying.contains(&origin) || (!copying.is_empty() && is_ready()))
         });
     }

@@ -45,7 +45,20 @@ fn judge_region(world: &World, region: Origin) -> Result<(), String> {
         })?;
         require(!disk.full, || format!("a disk is full: n{node}"))?;
     }
-    world.cluster.layout().all_lanes().try_for_each(|lane| judge_lane(world, region, lane, &reports))
+    let (routes, layout) =
+        (&reports[0].routes, world.cluster.layout().with_splits(&reports[0].routes.splits));
+    for origin in world.regions() {
+        require(layout.lanes_in(origin) >= routes.wanted_lanes.max(world.layout().lanes_in(origin)), || {
+            format!(
+                "a split is not finished: region {region} has {:?} of {}",
+                routes.splits, routes.wanted_lanes
+            )
+        })?;
+    }
+    require(routes.lanes.len() >= layout.lane_count(), || {
+        format!("a lane is not placed: in region {region}")
+    })?;
+    layout.all_lanes().try_for_each(|lane| judge_lane(world, region, lane, &reports))
 }
 
 fn judge_lane(world: &World, region: Origin, lane: Lane, reports: &[Report]) -> Result<(), String> {
@@ -62,6 +75,7 @@ fn judge_lane(world: &World, region: Origin, lane: Lane, reports: &[Report]) -> 
         require(replica.waiting.is_none(), || {
             format!("a replica is waiting: {}: {:?}", place(), replica.waiting)
         })?;
+        require(!replica.awaits_handover, || format!("a lane awaits its handover: {}", place()))?;
         require(!replica.learner, || format!("a replica lacks history: {}", place()))?;
         require(replica.reservations.is_empty(), || format!("a slot is open: {}", place()))?;
         require(replica.tip == committed, || format!("a replica is behind: {}", place()))?;
@@ -84,8 +98,7 @@ fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Result<
         let survived =
             living.iter().map(|survivor| admissions.admitted_by(*survivor)[origin]).max().unwrap_or_default();
         let limit = if living.contains(&origin) { Epoch(u64::MAX) } else { survived };
-        let records =
-            world.cluster.layout().all_lanes().flat_map(|lane| commits.records(Stream { lane, origin }));
+        let records = world.layout().all_lanes().flat_map(|lane| commits.records(Stream { lane, origin }));
         let due =
             records.map(|record| record.stream_state().newest_entry).filter(|epoch| *epoch <= limit).max();
         let admitted = admissions.admitted_by(region)[origin];

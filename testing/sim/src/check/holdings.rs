@@ -206,7 +206,7 @@ impl Holdings {
 }
 
 pub fn streams(world: &World) -> impl Iterator<Item = Stream> {
-    let lanes = world.cluster.layout().all_lanes();
+    let lanes = world.layout().all_lanes();
     lanes.flat_map(|lane| world.cluster.origins().map(move |origin| Stream { lane, origin }))
 }
 

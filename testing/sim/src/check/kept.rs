@@ -394,7 +394,7 @@ pub fn unserved_record(world: &World, (region, head): (Origin, NodeId), lane: La
 pub fn obstacle(world: &World) -> Option<String> {
     world.regions().into_iter().find_map(|region| {
         let admitted = world.checks.admissions.admitted_by(region);
-        let lanes = world.cluster.layout().all_lanes();
+        let lanes = world.layout().all_lanes();
         let mut streams =
             lanes.flat_map(|lane| world.cluster.origins().map(move |origin| Stream { lane, origin }));
         streams.find_map(|stream| {

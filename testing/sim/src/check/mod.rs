@@ -35,6 +35,7 @@ pub mod health;
 pub mod holdings;
 pub mod kept;
 mod retention;
+mod splits;
 pub mod starts;
 pub mod status;
 
@@ -67,7 +68,8 @@ pub struct Checks {
     durability: Durability,
     /// For each node.
     unsynced: Vec<Unsynced>,
-    layout: Layout,
+    /// With every split that some region has committed.
+    pub layout: Layout,
     origins: u8,
     living: BTreeSet<Origin>,
     /// For each node, each stream as it was last seen there.
@@ -97,7 +99,7 @@ impl Checks {
             commits: Commits::default(),
             entries: Entries::default(),
             ends: Ends::default(),
-            admissions: Admissions::new(cluster.layout(), fewest.clone()),
+            admissions: Admissions::new(fewest.clone()),
             kept: Kept::new(cluster.layout()),
             holdings: Holdings::default(),
             archives: Archives::default(),
@@ -113,11 +115,11 @@ impl Checks {
 
     pub fn observe(&mut self, now: Time, node: NodeId, region: Origin, server: &Server) {
         let (store, origins) = (server.store(), self.origins);
-        let streams = self
-            .layout
-            .all_lanes()
-            .flat_map(|lane| (0..origins).map(move |it| Stream { lane, origin: Origin(it) }));
-        for (stream, seen) in streams.zip(&mut self.seen[usize::from(node.0)]) {
+        let streams =
+            server.lanes().flat_map(|lane| (0..origins).map(move |it| Stream { lane, origin: Origin(it) }));
+        let seen = &mut self.seen[usize::from(node.0)];
+        seen.resize(seen.len().max(server.lanes().count() * usize::from(origins)), Seen::default());
+        for (stream, seen) in streams.zip(seen) {
             let (tip, is_local) = (store.tip(stream), stream.origin == region);
             if is_local && has_moved(&mut seen.last, store.last(stream.lane)) {
                 store.tail(stream.lane).for_each(|record| self.commits.record_written(record));
@@ -125,9 +127,10 @@ impl Checks {
             if has_moved(&mut seen.tip, tip.position) {
                 for record in self.commits.record_tip(node, is_local, stream, tip) {
                     trace!("n{node} commits in {stream:?}: {record:?}");
+                    self.layout = splits::judge(self.layout, &record);
                     self.durability.judge(node, server, &record, tip.position.generation);
                     self.entries.judge(&self.commits, &record);
-                    self.admissions.judge(&self.commits, &record);
+                    self.admissions.judge(self.layout, &self.commits, &record);
                     self.kept.record_committed(now, &record);
                 }
                 if !is_local {

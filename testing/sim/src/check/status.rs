@@ -75,12 +75,15 @@ impl StatusCheck {
         for (region, lane) in world
             .regions()
             .into_iter()
-            .flat_map(|region| world.cluster.layout().all_lanes().map(move |lane| (region, lane)))
+            .flat_map(|region| world.layout().all_lanes().map(move |lane| (region, lane)))
         {
             let name = &world.cluster.regions[usize::from(region.0)].name;
             let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
-            let told =
-                lanes.find(|it| it.region == *name && it.lane == lane.0).expect("status has every lane");
+            let Some(told) = lanes.find(|it| it.region == *name && it.lane == lane.0) else {
+                // The region has yet to hear of the split that added it.
+                assert!(!world.cluster.layout().has_lane(lane), "status lacks lane {lane}\n{status}");
+                continue;
+            };
             let replicas = replicas_of(world, region, told);
             let verdict = self.judge_replicas(world, region, lane, &replicas).and_then(|()| {
                 let is_steady = now - since >= NOTICE_WITHIN;
@@ -94,7 +97,7 @@ impl StatusCheck {
 
     fn record_commits_and_cuts(&mut self, world: &World) {
         for origin in world.cluster.origins() {
-            for stream in world.cluster.layout().all_lanes().map(|lane| Stream { lane, origin }) {
+            for stream in world.layout().all_lanes().map(|lane| Stream { lane, origin }) {
                 let count = world.checks.commits.records(stream).len();
                 self.committed_at.entry(stream).or_default().resize(count, world.now());
             }
@@ -109,7 +112,7 @@ impl StatusCheck {
 
     fn oldest_missing(&self, world: &World, from: Origin, to: Origin) -> Option<Age> {
         let admitted = world.checks.admissions.admitted_by(to)[from];
-        let ages = world.cluster.layout().all_lanes().filter_map(|lane| {
+        let ages = world.layout().all_lanes().filter_map(|lane| {
             let stream = Stream { lane, origin: from };
             let records = world.checks.commits.records(stream);
             let first = records.partition_point(|record| record.stream_state().newest_entry <= admitted);
@@ -170,7 +173,10 @@ impl StatusCheck {
         for stream in holdings::streams(world).filter(|_| !drained.is_empty()) {
             let name = &world.cluster.regions[usize::from(region.0)].name;
             let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
-            let told = lanes.find(|it| it.region == *name && it.lane == stream.lane.0).expect("it has lanes");
+            let Some(told) = lanes.find(|it| it.region == *name && it.lane == stream.lane.0) else {
+                assert!(!world.cluster.layout().has_lane(stream.lane), "status lacks {stream:?}\n{status}");
+                continue;
+            };
             let members = replicas_of(world, region, told);
             for index in holdings.boundaries(world, region, stream) {
                 let counts = |node: &&NodeId| {

@@ -68,7 +68,7 @@ impl ProtectedReplicas {
         let flipped = world.nodes_of(region).into_iter().filter(|node| flipped.contains(node));
         let mut flipped: Vec<_> = flipped.map(|node| FlippedDisk::open(world, node)).collect();
         let mut copies = BTreeSet::new();
-        for lane in world.cluster.layout().all_lanes() {
+        for lane in world.layout().all_lanes() {
             let has_state = |(node, cuts): &&(NodeId, Vec<Copy>)| {
                 world.checks.was_member(*node, Stream { lane, origin: region })
                     && cuts.iter().all(|it| it.has_state(world, region, lane))

@@ -30,7 +30,7 @@ impl World {
 
         let mut awaited = Vec::new();
         if job.queue() == JobQueue::Log {
-            let tails = self.cluster.layout().all_lanes().flat_map(|lane| process.server.store().tail(lane));
+            let tails = process.server.lanes().flat_map(|lane| process.server.store().tail(lane));
             awaited.extend(tails.filter(|record| self.checks.awaits_sync(id, record)).cloned());
         }
         let watched = Watched { disk: &node.disk, awaited, seen: Mutex::default() };

@@ -237,6 +237,18 @@ impl World {
         &self.cluster
     }
 
+    /// With the splits that have been committed. A world that is no longer checked goes by its nodes' word.
+    pub fn layout(&self) -> sennit_wire::Layout {
+        if self.is_checked {
+            return self.checks.layout;
+        }
+        let mut splits = sennit_wire::Splits::default();
+        self.all_nodes()
+            .filter_map(|node| self.server(node))
+            .for_each(|it| splits.merge(it.layout().splits()));
+        self.cluster.layout().with_splits(&splits)
+    }
+
     pub fn costs(&self) -> Costs {
         self.costs
     }

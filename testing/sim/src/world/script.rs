@@ -54,6 +54,18 @@ impl World {
         }
     }
 
+    /// Has the cluster split into so many data lanes, and waits until it is healthy with them.
+    #[track_caller]
+    pub fn grow(&mut self, lanes: u16) {
+        self.outwait(|world| {
+            world.order(world.regions()[0], sennit_wire::AdminCommand::Grow { lanes });
+            let status = world.status();
+            let mut living = status.regions.iter().filter(|region| !region.retired);
+            let has_grown = living.all(|region| region.lanes >= lanes && region.growing.is_none());
+            (!has_grown || !status.healthy).then(|| status.to_string())
+        });
+    }
+
     /// Waits until every lane is whole and serving, and every region has all entries.
     #[track_caller]
     pub fn await_health(&mut self) {

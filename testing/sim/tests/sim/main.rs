@@ -29,6 +29,7 @@ mod group_scale;
 mod group_steering;
 mod group_topics;
 mod groups;
+mod growth;
 mod histories;
 mod history;
 mod history_faults;

@@ -3,5 +3,6 @@
 pub(crate) mod balance;
 mod candidates;
 pub(crate) mod churn;
+mod growth;
 pub(crate) mod load;
 pub(crate) mod planner;

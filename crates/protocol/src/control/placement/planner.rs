@@ -10,6 +10,7 @@ use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Time};
 
 use super::balance::Balance;
 use super::candidates::Candidates;
+use super::growth;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::control::divergence::Divergence;
 use crate::control::health::ejection::Outliers;
@@ -107,6 +108,7 @@ impl Planner {
         if map.lanes.is_empty() {
             self.balance.place_all(&view, &mut map);
         }
+        growth::grow(&view, &mut map);
         for lane in (0..map.lanes.len() as u16).map(Lane) {
             let mut placement = map.lanes[usize::from(lane.0)].clone();
             let tips = view
@@ -184,7 +186,11 @@ impl Planner {
                 }
                 AdminCommand::StopAppends => map.is_retiring = true,
                 AdminCommand::AdoptBucket => map.inherited_buckets.clear(),
+                AdminCommand::Grow { lanes } if lanes <= ctx.setup.layout.max_lanes() => {
+                    map.wanted_lanes = map.wanted_lanes.max(lanes)
+                }
                 AdminCommand::Forget(_)
+                | AdminCommand::Grow { .. }
                 | AdminCommand::Retire(_)
                 | AdminCommand::Found
                 | AdminCommand::Join { .. }
@@ -229,7 +235,7 @@ impl Planner {
                         Comparison::Diverged => is_lost = true,
                     }
                 }
-                prefixes += usize::from(is_prefix);
+                prefixes += usize::from(is_prefix && view.ctx.setup.layout.has_lane(lane));
             }
             if is_lost {
                 map.regions_ahead.insert(region);

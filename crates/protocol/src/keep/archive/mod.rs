@@ -35,7 +35,7 @@ use std::time::Duration;
 use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
     BucketMismatch, BucketReport, ClusterId, Damage, Epoch, Index, Lane, Layout, NodeId, OffsetNumberings,
-    Origin, RegionSettings, Stamp, Stream, Time, Wire,
+    Origin, RegionSettings, Splits, Stamp, Stream, Time, Wire,
 };
 
 use self::access::AccessMonitor;
@@ -91,6 +91,8 @@ pub(crate) struct LaneManifest {
     before_deletion: CutoffsByTopic,
     #[wire(since = 8)]
     numberings: OffsetNumberings,
+    #[wire(since = 8)]
+    splits: Splits,
 }
 
 /// What a restore needs in order to go back from a manifest to its cut. Later files do not replace it.
@@ -107,6 +109,7 @@ impl LaneManifest {
         Self {
             cluster: ctx.setup.cluster.id,
             layout: ctx.setup.layout,
+            splits: state.splits.clone(),
             regions: ctx.setup.cluster.regions.iter().map(|region| region.name.clone()).collect(),
             region_uuids: ctx.map.region_uuids,
             retired: ctx.map.retired.clone(),

@@ -29,7 +29,7 @@ use sennit_storage::{
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
     Position, Record, RegionSettings, RegionUuid, RestoredNumbering, STORE_FORMAT, Selection, Shard,
-    ShardStamps, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
+    ShardStamps, Split, Splits, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -99,23 +99,29 @@ impl Backup {
     }
 
     fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Result<Self, (RegionFolder, Lane)>> {
-        let (mut manifests, mut widest) = (Vec::new(), None::<Layout>);
-        // Each lane writes its manifests at its own pace, so every lane that any of them names is needed.
-        while widest.is_none_or(|layout| manifests.len() < layout.lane_count()) {
+        let (mut manifests, mut splits) = (Vec::<LaneManifest>::new(), Splits::default());
+        // Each lane writes its manifests at its own pace, so it looks for every lane that any of them names.
+        while manifests.first().is_none_or(|it| manifests.len() < it.layout.with_splits(&splits).lane_count())
+        {
             let lane = Lane(manifests.len() as u16);
             let bytes = match read_manifest(bucket, folder, lane) {
                 // Another region's backup in the same bucket may be whole.
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
                 result => result?,
             };
-            let Some(bytes) = bytes else { return Ok(Err((folder, lane))) };
+            let Some(bytes) = bytes else {
+                if has_needed(&manifests, &splits, lane) {
+                    return Ok(Err((folder, lane)));
+                }
+                splits = splits.iter().filter(|split| split.lanes < lane.0).collect();
+                break;
+            };
             let manifest = LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?;
-            if widest.is_none_or(|layout| layout.lane_count() < manifest.layout.lane_count()) {
-                widest = Some(manifest.layout);
-            }
+            splits.merge(&manifest.splits);
             manifests.push(manifest);
         }
-        let layout = widest.expect("it has a lane");
+        let layout = manifests[0].layout.with_splits(&splits);
+        manifests.truncate(layout.lane_count());
         Ok(Ok(Self { folder, layout, manifests, intact_ends: BTreeMap::new(), accepts_loss: false }))
     }
 
@@ -279,8 +285,13 @@ impl Backup {
     fn cut(&self, bucket: &dyn Bucket) -> io::Result<EpochVector> {
         let (region, mut closed) = (self.folder.region, EpochVector::default());
         for origin in self.origins() {
-            let lanes = self.layout().all_lanes().map(|lane| self.end(Stream { lane, origin }).closed);
-            closed[origin] = lanes.min().unwrap_or_default();
+            // X2: a lane holds back no epoch from before its origin split into it.
+            let closed_in = |lane| {
+                let stream = Stream { lane, origin };
+                let first = self.layout().first_epoch(stream)?;
+                Some(self.end(stream).closed.max(Epoch(first.0.saturating_sub(1))))
+            };
+            closed[origin] = self.layout().all_lanes().filter_map(closed_in).min().unwrap_or_default();
         }
         // An admission links only to what came before its epoch, so that epoch need not be closed.
         let is_whole = |it: &Admission| it.epoch.0 <= closed[region].0 + 1 && closed.covers(&it.deps);
@@ -459,6 +470,11 @@ impl Restore {
         earlier.max().unwrap_or(0) as u32 + 1
     }
 
+    /// Those inside the cut. The restored regions have every lane, and make the later splits again.
+    fn splits(&self) -> Splits {
+        self.backup.layout().splits().iter().filter(|split| split.epoch <= self.cut[split.origin]).collect()
+    }
+
     /// N4: the lost history's offsets are not given again.
     fn numbering(&self) -> RestoredNumbering {
         let each = self.backup.manifests.iter().map(|it| it.numberings.next_for_restore(self.wall_ms));
@@ -585,6 +601,7 @@ impl Restore {
             region_uuid: self.region_uuids.0[local.origin],
             keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
             retention,
+            splits: self.splits(),
             tags: TagLog::having_forgotten(newest),
             producers: Producers::restored(self.wall_ms, self.restores()),
             name_owners: NameOwners::restored(manifest.name_owners.as_ref()),
@@ -635,6 +652,7 @@ impl Restore {
             retired,
             self.restores(),
             self.numbering(),
+            (layout.data_lane_count() as u16, self.splits()),
         ));
         for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
             let mut state = self.state(local, streams);
@@ -789,6 +807,21 @@ impl Copier<'_> {
             overtaken,
         })
     }
+}
+
+/// Whether a backup is broken without the manifest of `lane`, which follows these. A region uploads nothing from beyond a
+/// split until the new lanes have manifests (O8). So only a backup that ends before the split can do without them.
+fn has_needed(manifests: &[LaneManifest], splits: &Splits, lane: Lane) -> bool {
+    let Some(epoch_lane) =
+        manifests.first().and_then(|it| manifests.get(usize::from(it.layout.epoch_lane().0)))
+    else {
+        return true;
+    };
+    splits.iter().filter(|split| split.lanes >= lane.0).any(|Split { origin, epoch, .. }| {
+        let uploaded = epoch_lane.archives.get(&origin).map(Archive::end);
+        let trimmed = epoch_lane.retention.trims.get(&origin).map(|point| point.trim.through);
+        uploaded.into_iter().chain(trimmed).any(|end| end.closed >= epoch)
+    })
 }
 
 fn expect_whole(rewound: &Rewound) -> io::Result<()> {

@@ -527,10 +527,12 @@ impl Trimmer {
         origin: Origin,
         point: TrimPoint,
     ) {
-        let (copied, missed) = (ctx.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
+        let stream = Stream { lane: self.lane, origin };
+        let (copied, missed) = (ctx.store.tip(stream), &point.trim.through);
+        let has_begun = builder.layout().first_epoch(stream).is_some_and(|it| it <= builder.deps()[origin]);
         if origin != ctx.setup.origin
             && copied.position.index < missed.position.index
-            && copied.closed >= builder.deps()[origin]
+            && (copied.closed >= builder.deps()[origin] || !has_begun)
         {
             reached!("a copy began after its source's trim");
             tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");

@@ -1,5 +1,7 @@
 //! Retention on one node: a [`Trimmer`] for each lane that it heads, and its answers to other nodes' trimmers.
 
+use std::collections::BTreeMap;
+
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Lane, NodeId, Response, SharedCutoff, Stream};
 
@@ -16,23 +18,19 @@ use crate::region::head::Region;
 use crate::region::settings::recover_settings;
 use crate::state::Comparison;
 
+#[derive(Default)]
 pub(crate) struct Retention {
-    /// One for every lane.
-    trimmers: Vec<WhileHead<Trimmer>>,
+    trimmers: BTreeMap<Lane, WhileHead<Trimmer>>,
 }
 
 impl Retention {
-    pub fn new(ctx: &NodeContext) -> Self {
-        Self { trimmers: ctx.setup.layout.all_lanes().map(|_| WhileHead::default()).collect() }
-    }
-
     fn trimmer<'a>(
         &'a mut self,
         ctx: &NodeContext,
         replica: &'a mut Replica,
     ) -> Option<(&'a mut Trimmer, &'a mut Head, &'a Log)> {
         let lane = replica.log().lane;
-        self.trimmers[usize::from(lane.0)].get(replica, |head| Trimmer::new(ctx, lane, head.generation()))
+        self.trimmers.entry(lane).or_default().get(replica, |head| Trimmer::new(ctx, lane, head.generation()))
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica], region: &mut Region) {

@@ -269,7 +269,8 @@ impl Head {
 
     pub fn send_clock_update(&self, ctx: &mut NodeContext, log: &Log, to: Lane, their_admissions: u64) {
         if self.pipeline.is_active(ctx) {
-            let clock_update = ClockUpdate::since(ctx, log, their_admissions);
+            let splits = log.state.splits.clone();
+            let clock_update = ClockUpdate { splits, ..ClockUpdate::since(ctx, log, their_admissions) };
             ctx.send_to_head(
                 to,
                 HeadMessage::ClockUpdate { from: self.lane, clock_update, steps: AtomicMessages::default() },

@@ -49,6 +49,7 @@ impl LaneProgress {
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
             index: ctx.tip(log.lane).position.index,
+            awaits_handover: false,
         }
     }
 }

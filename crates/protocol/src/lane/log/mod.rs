@@ -19,7 +19,7 @@ use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
     Anchor, Epoch, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record,
-    RegionUuid, Rope, Stamp, Stream, StreamState, UnshippedReport, Wire,
+    RegionUuid, Rope, Splits, Stamp, Stream, StreamState, UnshippedReport, Wire,
 };
 
 pub(crate) use self::catch_up_parts::CatchUpParts;
@@ -297,6 +297,7 @@ impl Log {
     /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.newest());
+        let splits = self.state.splits.len();
         while let Some(record) = ctx.store.commit_next(self.lane, through) {
             let (lane, position) = (self.lane, record.position());
             assert!(position.index <= through, "R5: lane {lane} committed {position:?}, beyond {through}");
@@ -306,6 +307,7 @@ impl Log {
             self.time_commit(ctx, record.stream_state());
             self.apply_trims(ctx);
         }
+        ctx.known.may_have_new_splits |= self.state.splits.len() != splits;
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
         if self.state.successions.newest() != succession
             && self.has_lost_copy(ctx, &AdmittedHistories::default())
@@ -504,7 +506,7 @@ impl Log {
                 ctx.store.install(self.lane, tip, state);
             }
             self.store_key_runs(&mut ctx.store);
-            ctx.known.ranges.is_stale = true;
+            (ctx.known.ranges.is_stale, ctx.known.may_have_new_splits) = (true, true);
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs, &self.state.retention.holds);
             self.apply_trims(ctx);
             ctx.health.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);
@@ -529,6 +531,8 @@ impl ClockUpdate {
             fence: ctx.tip(log.lane).fence,
             count: *mine,
             latest: recent.range(known..).copied().collect(),
+            split_count: log.state.splits.len() as u32,
+            splits: Splits::default(),
         }
     }
 }

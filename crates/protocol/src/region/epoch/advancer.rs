@@ -4,7 +4,7 @@
 //! the load.
 
 use sennit_storage::{Answer, Ticket};
-use sennit_wire::{Epoch, EpochVector, Lane, Origin, Time, TopicId, TopicRetention};
+use sennit_wire::{Epoch, EpochVector, Lane, Layout, Origin, Time, TopicId, TopicRetention};
 
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
@@ -13,6 +13,7 @@ use super::order_marks::OrderMarks;
 use super::provenance::{Provenance, sources};
 use super::raises::{LoosePeriodTimer, end_loose_periods, fence_restored_raises, finish_raises};
 use super::remote_topics::RemoteTopics;
+use super::splits::{due_split, empty_through, follow_splits, regain_splits, split};
 use super::timing::EpochTiming;
 use super::{catalogue, names};
 use crate::context::{NodeContext, RemoteRegions};
@@ -29,6 +30,9 @@ const MAX_PARTS: u64 = 16;
 
 #[derive(Debug)]
 pub(crate) struct EpochAdvancer {
+    /// The draft's, when it last looked.
+    layout: Layout,
+    /// One for each lane of that.
     lanes: Vec<LaneProgress>,
     remotes: Vec<RemoteAdmissions>,
     remote_topics: RemoteTopics,
@@ -48,9 +52,10 @@ pub(crate) struct EpochAdvancer {
 }
 
 impl EpochAdvancer {
-    pub fn new(ctx: &NodeContext) -> Self {
+    pub fn new(ctx: &NodeContext, layout: Layout) -> Self {
         Self {
-            lanes: ctx.setup.layout.all_lanes().map(|_| LaneProgress::default()).collect(),
+            layout,
+            lanes: layout.all_lanes().map(|_| LaneProgress::default()).collect(),
             remotes: ctx.remote_origins().map(RemoteAdmissions::new).collect(),
             remote_topics: RemoteTopics::default(),
             provenance: Provenance::default(),
@@ -114,8 +119,43 @@ impl EpochAdvancer {
     pub fn empty_epochs(&self) -> EmptyEpochs {
         let mut newest_entries = EpochVector::default();
         self.lanes.iter().for_each(|it| newest_entries.merge(&it.newest_entries));
-        let copied = self.lanes.iter().map(|it| it.copied).reduce(|all, copied| all.lowest(&copied));
-        EmptyEpochs { newest_entries, copied: copied.unwrap_or_default() }
+        EmptyEpochs { newest_entries, copied: self.copied_by_all(|_, progress| progress.copied) }
+    }
+
+    /// X2: a lane holds back no epoch from before its origin's split. A split that is yet to be read is no danger: nothing
+    /// that is unread is admitted, and its epoch has an entry.
+    fn copied_by_all(&self, copied: impl Fn(Lane, &LaneProgress) -> EpochVector) -> EpochVector {
+        let each = (0..).map(Lane).zip(&self.lanes).map(|(lane, progress)| {
+            let mut copied = copied(lane, progress);
+            for origin in self.remotes.iter().map(RemoteAdmissions::origin) {
+                copied[origin] = copied[origin].max(empty_through(self.layout, lane, origin));
+            }
+            copied
+        });
+        each.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default()
+    }
+
+    /// Logs the splits that are due, this region's and the others'. Returns how far each origin may be admitted.
+    fn log_splits(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) -> EpochVector {
+        regain_splits(ctx, builder);
+        let mut limits = EpochVector::default();
+        for remote in &mut self.remotes {
+            limits[remote.origin()] = follow_splits(ctx, builder, remote);
+        }
+        if builder.layout() == self.layout
+            && let Some(lanes) = due_split(ctx, builder, &self.lanes)
+        {
+            split(ctx, builder, lanes);
+        }
+        self.layout = builder.layout();
+        self.lanes.resize_with(self.layout.lane_count(), LaneProgress::default);
+        limits
+    }
+
+    /// Has it look again if lanes are to be split, since no lane reports that the new ones have opened.
+    pub fn tick(&mut self, ctx: &NodeContext, draft: &RecordBuilder) {
+        self.is_dirty |= self.remotes.iter().any(|it| !it.splits.is_empty())
+            || (draft.layout() == self.layout && due_split(ctx, draft, &self.lanes).is_some());
     }
 
     /// A retired region places no more keys, so groups need not wait for it to hear of a raise.
@@ -158,6 +198,7 @@ impl EpochAdvancer {
                 self.remote_topics.logged_at = Some(builder.prove_leadership());
             }
         }
+        let before_splits = self.log_splits(ctx, builder);
         self.obey_deletions(ctx, builder);
         if !self.has_logged_counts {
             self.has_logged_counts = true;
@@ -169,8 +210,7 @@ impl EpochAdvancer {
         names::log_for_new_regions(ctx, builder);
         let mut newest_entries = EpochVector::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
-        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(&ctx.map, lane));
-        let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
+        let copied = self.copied_by_all(|lane, progress| progress.copied_by_members(&ctx.map, lane));
         // Epochs without entries may never be admitted.
         let mut readable = admitted;
         for origin in ctx.remote_origins().filter(|it| newest_entries[*it] <= admitted[*it]) {
@@ -183,7 +223,7 @@ impl EpochAdvancer {
             finish_raises(ctx, builder, ctx.setup.origin, fence);
         }
 
-        let mut admissible = copied;
+        let mut admissible = copied.lowest(&before_splits);
         let mut vouched = EpochVector::default();
         for remote in &self.remotes {
             let limit = self.provenance.limit(ctx, remote, builder.state.restore_points(remote.origin()));
@@ -191,7 +231,8 @@ impl EpochAdvancer {
             vouched.merge(&remote.deps_through(limit));
         }
         for origin in ctx.remote_origins() {
-            admissible[origin] = admissible[origin].min(agreed(&self.lanes, origin, vouched[origin]));
+            admissible[origin] =
+                admissible[origin].min(agreed(self.layout, &self.lanes, origin, vouched[origin]));
         }
         try_join(ctx, builder, &self.remotes, &readable, || {
             let is_known = (0..).map(Lane).zip(&self.lanes).all(|(lane, it)| it.is_current(&ctx.map, lane));
@@ -305,7 +346,14 @@ impl EpochAdvancer {
         if builder.state.admissions.count() >= admissions + KEPT_ADMISSIONS {
             return Some(format!("lane {slowest} has yet to log the last {KEPT_ADMISSIONS} admissions"));
         }
-        let copies = || lanes().map(|(lane, it)| (lane, it.copied_by_members(&ctx.map, lane)[origin]));
+        let remote = self.remotes.iter().find(|it| it.origin() == origin)?;
+        if let Some(split) = remote.splits.first() {
+            return Some(format!("it has split into {} lanes, which have yet to open here", split.lanes));
+        }
+        let copy = |lane, it: &LaneProgress| {
+            it.copied_by_members(&ctx.map, lane)[origin].max(empty_through(self.layout, lane, origin))
+        };
+        let copies = || lanes().map(|(lane, it)| (lane, copy(lane, it)));
         let (slowest, copied) = copies().min_by_key(|it| it.1)?;
         if copied < newest {
             let count = copies().filter(|it| it.1 < newest).count();
@@ -313,7 +361,7 @@ impl EpochAdvancer {
                 "lane {slowest} has copied through epoch {copied}; lanes short of {newest}: {count}"
             ));
         }
-        let causes = self.remotes.iter().find(|it| it.origin() == origin)?.deps_through(copied);
+        let causes = remote.deps_through(copied);
         Some(match causes.iter().find(|(third, epoch)| *third != ctx.setup.origin && *epoch > deps[*third]) {
             Some((third, epoch)) => format!("it depends on epoch {epoch} of {}", ctx.region_name(third)),
             None => {

@@ -5,8 +5,9 @@
 //! controller gives every lane a generation. So an epoch is of one history if there is a controller epoch
 //! that every lane's copy has records of, and by whose end every copy had closed the epoch.
 
-use sennit_wire::{Epoch, EpochVector, Lane, Origin, Stream};
+use sennit_wire::{Epoch, EpochVector, Lane, Layout, Origin, Stream};
 
+use super::splits::empty_through;
 use crate::context::NodeContext;
 use crate::messages::LaneProgress;
 use crate::state::{ControllerEpoch, Succession, Successions};
@@ -16,7 +17,7 @@ use crate::state::{ControllerEpoch, Succession, Successions};
 /// A head that leapt to the tip does not know where a controller epoch ended. If the origin died just after
 /// an ordinary power cut, the other lanes never catch up with it. So such a lane is trusted as far as
 /// `vouched`, which another region has admitted. Otherwise that region's entries would wait for ever.
-pub(super) fn agreed(lanes: &[LaneProgress], origin: Origin, vouched: Epoch) -> Epoch {
+pub(super) fn agreed(layout: Layout, lanes: &[LaneProgress], origin: Origin, vouched: Epoch) -> Epoch {
     let closed_in = |lane: &LaneProgress, controller_epoch: ControllerEpoch| {
         let spans = || lane.spans.iter().filter(|it| it.origin == origin);
         match spans().find(|it| it.controller_epoch == controller_epoch) {
@@ -30,7 +31,10 @@ pub(super) fn agreed(lanes: &[LaneProgress], origin: Origin, vouched: Epoch) -> 
     let mut controller_epochs: Vec<_> = all.map(|it| it.controller_epoch).collect();
     controller_epochs.sort_unstable();
     controller_epochs.dedup();
-    let closed_by_all = |controller_epoch| lanes.iter().map(|lane| closed_in(lane, controller_epoch)).min();
+    let closed_by_all = |controller_epoch| {
+        let closed = |(lane, it)| closed_in(it, controller_epoch).max(empty_through(layout, lane, origin));
+        (0..).map(Lane).zip(lanes).map(closed).min()
+    };
     controller_epochs.into_iter().filter_map(closed_by_all).max().unwrap_or_default()
 }
 
@@ -58,6 +62,9 @@ mod tests {
             let span = CopySpan { origin, controller_epoch, closed: Epoch(u64::MAX), is_final: false };
             LaneProgress { spans: vec![span], ..LaneProgress::default() }
         };
-        assert_eq!(agreed(&[lane_in(first), lane_in(first.next(0))], origin, Epoch(7)), Epoch(7));
+        assert_eq!(
+            agreed(Layout::new(1, 1, 1), &[lane_in(first), lane_in(first.next(0))], origin, Epoch(7)),
+            Epoch(7)
+        );
     }
 }

@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
-    ChunkEntry, Epoch, EpochVector, Index, Origin, Page, Seek, Selection, Shard, Stamp, Stream,
+    ChunkEntry, Epoch, EpochVector, Index, Origin, Page, Seek, Selection, Shard, Split, Stamp, Stream,
     TopicDefinition, Trailing, Wire, chunks,
 };
 
 use crate::context::{NodeContext, RangeMap, ReadWaiter};
-use crate::state::{Admission, NameEntry, Sources};
+use crate::state::{Admission, NameEntry, Sources, SplitEntry};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
 const WINDOW: usize = 4096;
@@ -30,6 +30,8 @@ pub(crate) struct RemoteAdmissions {
     pub deletions: VecDeque<(Epoch, TopicDefinition)>,
     /// The same, for writers' names.
     pub names: Vec<NameEntry>,
+    /// Its splits, until this region has logged them.
+    pub splits: Vec<Split>,
     /// What it had admitted by the last record that was read.
     pub read_deps: EpochVector,
     /// An epoch in which it had admitted this region, as first read ahead. See [`super::joining`].
@@ -54,6 +56,7 @@ impl RemoteAdmissions {
             definitions,
             deletions: VecDeque::new(),
             names: Vec::new(),
+            splits: Vec::new(),
             read_deps,
             knew_us_in: None,
             known_through,
@@ -111,6 +114,7 @@ impl RemoteAdmissions {
         }
         if self.origin == ctx.setup.origin {
             self.names.clear();
+            self.splits.clear();
             self.deletions.clear();
         }
     }
@@ -140,7 +144,10 @@ impl RemoteAdmissions {
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
         for entry in entries_in(&page, Shard::CATALOGUE) {
-            if let Some(name) = NameEntry::parse(entry.data) {
+            if let Some(SplitEntry(split)) = SplitEntry::parse(entry.data) {
+                self.splits.push(split);
+                continue;
+            } else if let Some(name) = NameEntry::parse(entry.data) {
                 self.names.push(name);
                 continue;
             }

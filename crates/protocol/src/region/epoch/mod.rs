@@ -24,6 +24,7 @@ mod prefix;
 mod provenance;
 mod raises;
 mod remote_topics;
+mod splits;
 mod timing;
 
 use std::cmp::Ordering;
@@ -54,6 +55,7 @@ impl LaneProgress {
         }
         self.backlog_epoch_bytes = other.backlog_epoch_bytes;
         self.spans.clone_from(&other.spans);
+        self.awaits_handover = other.awaits_handover;
     }
 
     /// What the lane's present replicas have copied. A replica that has replaced another counts as whole once

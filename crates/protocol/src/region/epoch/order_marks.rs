@@ -45,7 +45,7 @@ fn has_unshared_order(ctx: &NodeContext, builder: &RecordBuilder, lanes: &[LaneP
         lanes.iter().map(|it| it.newest_entries[ctx.setup.origin]).fold(builder.newest_entry(), Epoch::max);
     let shared = builder.state.admissions.recent.iter().rfind(|it| it.epoch <= newest);
     let (shared, admitted) = (shared.map(|it| it.deps).unwrap_or_default(), builder.deps());
-    let with_shards = || ctx.setup.layout.data_lanes().map(|lane| &lanes[usize::from(lane.0)]);
+    let with_shards = || builder.layout().data_lanes().map(|lane| &lanes[usize::from(lane.0)]);
     let origins = ctx.remote_origins().filter(|&origin| {
         with_shards().any(|it| it.newest_entries[origin].min(admitted[origin]) > shared[origin])
     });

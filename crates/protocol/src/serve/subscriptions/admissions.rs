@@ -6,12 +6,15 @@ use crate::context::NodeContext;
 
 /// Those that a local stream has logged after `epoch`, or as many of the last as are in memory.
 pub(super) fn logged_after(ctx: &NodeContext, stream: Stream, epoch: Epoch, most: usize) -> Admissions {
+    // A lane that a split has added skipped the admissions from before some fence.
+    let may_skip = stream.lane > ctx.setup.layout.epoch_lane();
     let stream = ctx.committed(stream);
     let (mut admissions, mut index) = (Admissions::starting_at(stream.tip()), stream.tip().position.index);
     while admissions.after.0 > epoch
         && admissions.list.len() < most
         && let Some(record) = stream.recent(index)
         && let Some(before) = stream.recent(record.first_index() - 1).filter(|it| it.index() < index)
+        && (!may_skip || before.stream_state().fence == record.stream_state().fence)
         && let Some(logged) = logged_in(record)
     {
         admissions.list.extend(logged);

@@ -218,6 +218,6 @@ impl Tallier {
 
 /// The stamp up to which the lane has admitted the stream.
 fn admitted(ctx: &NodeContext, stream: Stream) -> Stamp {
-    let epoch = ctx.tip(stream.lane).deps[stream.origin];
+    let epoch = ctx.needed_epoch(stream, ctx.tip(stream.lane).deps[stream.origin]);
     if epoch == Epoch(0) { Stamp::ZERO } else { Stamp::end_of(epoch) }
 }
