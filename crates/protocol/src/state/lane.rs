@@ -302,7 +302,7 @@ impl LaneState {
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::SkipAdmissions(count) => self.admissions = Admissions { count, ..Admissions::default() },
-            Change::Split(split) => _ = self.splits.insert(split),
+            Change::Split(split) => self.splits.insert(split),
             Change::Fork(first) => self.generation_history.add_fork(first),
             Change::Succession(succession) => self.successions.push(succession),
             Change::Archive(origin, upload) => {
