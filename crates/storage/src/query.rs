@@ -1,5 +1,7 @@
 //! Questions about one stream's committed records, and their answers.
 
+use std::ops::Range;
+
 use sennit_wire::{
     Damage, Epoch, Fragments, Index, OpenReservation, Page, Record, Seek, Selection, Stream, StreamState,
 };
@@ -12,7 +14,8 @@ pub struct Query {
     pub stream: Stream,
     pub seek: Seek,
     pub want: Want,
-    /// The answer ends with the record that takes it to this size, or sooner. Zero asks for one.
+    /// The answer ends with the record that takes it to this size, or sooner. Zero asks for one. A page counts its
+    /// [plain size](Page::plain_bytes).
     pub max_bytes: u32,
     /// A page also ends with the first record that closes this epoch.
     pub last_epoch: Option<Epoch>,
@@ -93,13 +96,15 @@ impl Query {
                     let wanted = rest.as_ref().unwrap_or(record);
                     select(wanted, selection, &mut fragments);
                     last = Some(record.header());
-                    if fragments.bytes() >= self.limit_bytes() || self.ends_at(record.stream_state().closed) {
+                    if fragments.plain_bytes() >= self.limit_bytes()
+                        || self.ends_at(record.stream_state().closed)
+                    {
                         break;
                     }
                 }
                 let Some(last) = last else { return Answer::Missing };
                 let mut page = page_through(&last.stream_state, &last.open_reservations, selection);
-                page.fragments = fragments.take();
+                (page.fragments, page.saved_bytes) = fragments.take();
                 Answer::Page(page)
             }
         }
@@ -122,15 +127,20 @@ pub(crate) fn page_through(
 /// Adds a record's selected chunks, joining neighbours.
 fn select(record: &Record, selection: &Selection, fragments: &mut Fragments) {
     let Selection::Only(shards) = selection else {
-        return fragments.add_whole(record.bytes().slice(record.numbered_chunks()));
+        let numbered = record.numbered_chunks();
+        return fragments.add_whole(record.bytes().slice(numbered.clone()), record.saved_bytes_in(&numbered));
+    };
+    let mut add = |stretch: Range<usize>| {
+        let saved_bytes = record.saved_bytes_in(&stretch);
+        fragments.add(record.bytes(), stretch, saved_bytes);
     };
     let mut stretch = 0..0;
     for chunk in record.find_chunks(shards) {
         if chunk.start == stretch.end {
             stretch.end = chunk.end;
         } else {
-            fragments.add(record.bytes(), std::mem::replace(&mut stretch, chunk));
+            add(std::mem::replace(&mut stretch, chunk));
         }
     }
-    fragments.add(record.bytes(), stretch);
+    add(stretch);
 }

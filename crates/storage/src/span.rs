@@ -140,6 +140,15 @@ impl Span {
         }
     }
 
+    /// About what so many of its stored bytes come to once they are expanded, judging by its extent as a whole.
+    pub fn likely_plain_bytes(&self, stored_bytes: u32) -> usize {
+        let (stored, plain) = (self.extent.bytes.max(1), self.extent.counted.largest());
+        if plain <= stored {
+            return stored_bytes as usize;
+        }
+        (u64::from(stored_bytes).saturating_mul(plain) / stored) as usize
+    }
+
     /// Stamps that are together at least each shard's newest in the span.
     pub fn newest_stamps(
         &self,
@@ -266,13 +275,13 @@ impl Span {
         }
     }
 
-    /// Reads and verifies chunks, and appends them to `out`.
+    /// Reads and verifies chunks, and hands each to `each` with its posting.
     pub fn read_chunks(
         &self,
         disk: &dyn Disk,
         scratch: &mut Scratch,
         postings: &[Posting],
-        out: &mut Vec<u8>,
+        mut each: impl FnMut(&Posting, ShardChunk),
     ) -> Result<(), ReadFault> {
         let ranges: Vec<_> =
             postings.iter().map(|chunk| chunk.offset..chunk.offset + u64::from(chunk.length)).collect();
@@ -281,7 +290,7 @@ impl Span {
             let chunk =
                 chunk.filter(|chunk| chunk.bytes.len() == bytes.len() && chunk.sum() == postings[slot].sum);
             let chunk = chunk.filter(ShardChunk::is_intact);
-            out.extend_from_slice(chunk.ok_or(self.damaged(self.index(&postings[slot])))?.bytes);
+            each(&postings[slot], chunk.ok_or(self.damaged(self.index(&postings[slot])))?);
             Ok(())
         })
     }

@@ -147,7 +147,7 @@ impl ChunkEntry<'_> {
     #[inline]
     pub fn tombstone(&self, shard: Shard) -> Option<Tombstone> {
         (self.is_tombstone && shard != Shard::ADMISSIONS && self.gap().is_none()).then(|| {
-            let (cutoff, regions) = Wire::from_bytes(Bytes::copy_from_slice(self.data)).unwrap_or_default();
+            let (cutoff, regions) = Wire::from_bytes(Bytes::copy_from_slice(&self.data)).unwrap_or_default();
             Tombstone { shard, newest: self.stamp, cutoff: self.stamp.max(cutoff), regions }
         })
     }

@@ -144,16 +144,19 @@ pub struct Fragments<F = Bytes> {
     whole: Vec<F>,
     joined: Vec<u8>,
     bytes: usize,
+    saved_bytes: usize,
 }
 
 impl Fragments {
-    /// Adds some whole chunks of `source`. It copies them if they are small.
+    /// Adds some whole chunks of `source`, in which compression saves so many bytes. It copies them if they are small.
     #[inline]
-    pub fn add(&mut self, source: &Bytes, range: Range<usize>) {
+    pub fn add(&mut self, source: &Bytes, range: Range<usize>, saved_bytes: usize) {
+        self.saved_bytes += saved_bytes;
         self.copy_or_share(&source[range.clone()], || source.slice(range));
     }
 
-    pub fn add_whole(&mut self, fragment: Bytes) {
+    pub fn add_whole(&mut self, fragment: Bytes, saved_bytes: usize) {
+        self.saved_bytes += saved_bytes;
         if !fragment.is_empty() {
             self.push(fragment.len(), fragment);
         }
@@ -164,13 +167,15 @@ impl Fragments<Fragment> {
     /// Adds some whole chunks of `record`. It copies them if they are small.
     #[inline]
     pub fn add_of(&mut self, record: &Record, range: Range<usize>) {
+        self.saved_bytes += record.saved_bytes_in(&range);
         self.copy_or_share(&record.bytes()[range.clone()], || Fragment::of(record, range));
     }
 }
 
 impl<F: From<Bytes>> Fragments<F> {
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// Their size once their chunks are expanded.
+    pub fn plain_bytes(&self) -> usize {
+        self.bytes + self.saved_bytes
     }
 
     #[inline]
@@ -194,10 +199,11 @@ impl<F: From<Bytes>> Fragments<F> {
         }
     }
 
-    pub fn take(&mut self) -> Vec<F> {
+    /// Also returns what compression saves in them.
+    pub fn take(&mut self) -> (Vec<F>, u64) {
         self.end_joined();
         self.bytes = 0;
-        std::mem::take(&mut self.whole)
+        (std::mem::take(&mut self.whole), std::mem::take(&mut self.saved_bytes) as u64)
     }
 }
 

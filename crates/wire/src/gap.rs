@@ -26,7 +26,7 @@ const PREFIX: &[u8; 24] = b"these entries were lost:";
 impl ChunkEntry<'_> {
     /// An admission's data, and the loss if it stands for lost ones.
     pub fn admission(&self) -> (Bytes, Option<Damage>) {
-        let data = Bytes::copy_from_slice(self.data);
+        let data = Bytes::copy_from_slice(&self.data);
         match self.is_tombstone.then(|| <(EpochVector, Damage)>::from_bytes(data.clone())) {
             Some(Ok((deps, loss))) => (deps.to_bytes(), Some(loss)),
             _ => (data, None),

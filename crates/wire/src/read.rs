@@ -117,6 +117,8 @@ pub struct Page {
     pub open_reservations: Vec<OpenReservation>,
     /// Each fragment is some whole chunks, end to end, in no promised order.
     pub fragments: Vec<Bytes>,
+    /// How much they grow as their chunks are expanded.
+    pub saved_bytes: u64,
     /// If the seek fell among trimmed records, the dependencies of the last of them.
     pub trimmed_deps: Option<EpochVector>,
     /// Whether the replica had nothing further that the region has admitted, and that the read wants.
@@ -132,6 +134,11 @@ pub struct Page {
 impl Page {
     pub fn bytes(&self) -> usize {
         self.fragments.iter().map(Bytes::len).sum()
+    }
+
+    /// Its size once its chunks are expanded. Windows and limits count this, so that they bound a reader's memory.
+    pub fn plain_bytes(&self) -> usize {
+        self.bytes().saturating_add(self.saved_bytes as usize)
     }
 
     /// The stamp at or below which the selection gains no entries after this page.

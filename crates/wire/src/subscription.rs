@@ -16,7 +16,7 @@ pub struct Subscribe {
     /// It counts the subscription's requests from 1.
     pub serial: u64,
     pub changes: Vec<(Stream, SubscriptionChange)>,
-    /// How many bytes of fragments the client has received in this subscription.
+    /// How many [plain bytes](Update::plain_bytes) of fragments the client has received in this subscription.
     pub received_bytes: u64,
     /// A shard is dropped if its chunk would take the node more than this beyond those.
     pub window_bytes: u32,
@@ -63,6 +63,14 @@ impl Update {
         self.streams.iter().flat_map(|stream| &stream.fragments).map(|fragment| fragment.len()).sum()
     }
 
+    /// Its size once its chunks are expanded.
+    pub fn plain_bytes(&self) -> usize {
+        self.streams
+            .iter()
+            .map(|stream| stream.saved_bytes as usize)
+            .fold(self.bytes(), usize::saturating_add)
+    }
+
     pub fn fragments_mut(&mut self) -> impl Iterator<Item = &mut Fragment> {
         self.streams.iter_mut().flat_map(|stream| &mut stream.fragments)
     }
@@ -76,6 +84,7 @@ pub struct StreamUpdate {
     pub open_reservations: Vec<OpenReservation>,
     pub signature: Option<u64>,
     pub fragments: Vec<Fragment>,
+    pub saved_bytes: u64,
 }
 
 /// Every admission that a region made in some consecutive epochs.

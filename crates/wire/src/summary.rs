@@ -85,7 +85,7 @@ impl Summary {
             for (entry, bytes) in chunk.entries_with_sizes() {
                 summary.has_tombstones |= entry.is_tombstone;
                 if let Some(atomic) = &entry.atomic {
-                    summary.elsewhere.add(chunk.shard, &atomic.shards, entry.data, bytes);
+                    summary.elsewhere.add(chunk.shard, &atomic.shards, &entry.data, bytes);
                 }
             }
         }

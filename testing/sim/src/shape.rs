@@ -34,6 +34,8 @@ pub struct Shape {
     pub limits: Limits,
     /// The longest payload.
     pub entry_bytes: usize,
+    /// One shard in this many has payloads that compress. The others' mostly do not.
+    pub text_shard_in: Option<u64>,
     /// Whether clients trim shards, or give topics a retention of their own.
     pub trims_shards: bool,
     /// Whether the machines' wall clocks begin alike, so that their intervals are in phase.
@@ -90,6 +92,7 @@ impl Shape {
             reaction: Duration::from_micros(50),
             limits: Limits::default(),
             entry_bytes: 64,
+            text_shard_in: None,
             trims_shards: false,
             clocks_agree: false,
         }
@@ -153,9 +156,10 @@ impl Shape {
         shape.remote_hop = ms(random.pick(&[3, 25, 75, 75]));
         shape.disk_job = Duration::from_micros(random.pick(&[300, 2000, 10_000]));
         shape.reaction = Duration::from_micros(random.pick(&[20, 300, 2000]));
-        shape.entry_bytes = random.pick(&[8, 64, 64, 3000]);
+        shape.entry_bytes = random.pick(&[8, 64, 900, 3000]);
         // From a copy of the generator, so that each seed has the faults that it had before there was compaction.
         shape.storage.compact_after = Some(ms(random.clone().pick(&[100, 100, 500, 20_000])));
+        shape.text_shard_in = Some(random.clone().u64(..) % 3 + 1);
         shape
     }
 
@@ -188,6 +192,7 @@ impl fmt::Display for Shape {
             reaction,
             limits,
             entry_bytes,
+            text_shard_in,
             trims_shards,
             clocks_agree: _,
         } = self;
@@ -198,6 +203,9 @@ impl fmt::Display for Shape {
             writeln!(f, "{limits:?}")?;
         }
         write!(f, "hops {local_hop:?} and {remote_hop:?}, disks {disk_job:?}, waking {reaction:?}, ")?;
+        if let Some(shards) = text_shard_in {
+            write!(f, "text on one shard in {shards}, ")?;
+        }
         write!(f, "entries up to {entry_bytes} bytes{}", if *trims_shards { ", with trims" } else { "" })
     }
 }

@@ -76,7 +76,7 @@ fn a_record_has_the_same_entries() {
     for chunk in record.chunks() {
         for entry in chunk.entries().map(Result::unwrap) {
             let reservation = entry.atomic.map(|atomic| atomic.reservation);
-            entries.push((chunk.shard.0, entry.stamp, reservation, str::from_utf8(entry.data).unwrap()));
+            entries.push((chunk.shard.0, entry.stamp, reservation, str::from_utf8(&entry.data).unwrap()));
         }
     }
     let expected = [

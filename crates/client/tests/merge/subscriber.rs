@@ -96,6 +96,7 @@ impl Subscriber {
                 open_reservations: header.open_reservations,
                 signature: None,
                 fragments: feed.fragments.drain(..).map(Into::into).collect(),
+                saved_bytes: 0,
             }
         });
         let update = Update {

@@ -131,7 +131,7 @@ impl Truth {
                 .filter(|hold: &OpenReservation| hold.shard == run.shard);
             let passed = watermark(before.stream_state.clock, holds);
             for entry in run.entries().flatten() {
-                let name = Bytes::copy_from_slice(entry.data);
+                let name = Bytes::copy_from_slice(&entry.data);
                 require!(entry.stamp > passed, "{name:?} was put behind a reader of shard {}", run.shard);
                 let (stamp, shards) = self.entries.entry(name.clone()).or_insert((entry.stamp, Vec::new()));
                 require!(

@@ -40,6 +40,8 @@ pub fn upload(
 ) -> io::Result<Upload> {
     assert!(records[0].header().indexes().contains(&first), "an object has its first record");
     assert!(records.is_sorted_by(|one, next| next.first_index() <= one.index() + 1), "an object has no gap");
+    // Zstandard does better on the entries themselves, and finds repeats across chunks.
+    let records = Vec::from_iter(records.iter().map(Record::expanded));
     // The last record closes an epoch. A trim of that epoch must end there, and cannot split a bundle.
     let (earlier, closing) = records.split_at(records.len() - 1);
     let earlier = split_at_closing(earlier).map(bundle).concat();

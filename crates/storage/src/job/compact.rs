@@ -178,7 +178,10 @@ pub fn sample(
             let mut output = CompactionWriter::new(limits, sweep);
             output.add_from(&mut span.clone(), SAMPLED_BYTES, disk, scratch)?;
             output.end_extent();
-            Ok::<_, ReadFault>((output.writer.bytes() * SAMPLED_BYTES / output.plain_bytes, output.has_swept))
+            Ok::<_, ReadFault>((
+                output.writer.bytes() * SAMPLED_BYTES / output.unpacked_bytes,
+                output.has_swept,
+            ))
         };
         let (surviving_bytes, has_swept) = pack(sweep.clone())?;
         sample.packed_bytes += if has_swept { pack(DropRules::default())?.0 } else { surviving_bytes };
@@ -200,8 +203,8 @@ pub struct CompactionWriter {
     /// The extent's newest records, which have yet to be bundled, and their size.
     waiting: Vec<Record>,
     waiting_bytes: u64,
-    /// The size of all the records so far.
-    plain_bytes: u64,
+    /// The stored size of all the records so far.
+    unpacked_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -215,8 +218,8 @@ struct OpenExtent {
 impl CompactionWriter {
     pub fn new(limits: CompactionLimits, sweep: DropRules) -> Self {
         let writer = PackWriter::new(MAX_BLOCK_BYTES.min(limits.segment_bytes / 16) as usize);
-        let (has_swept, extent, waiting, waiting_bytes, plain_bytes) = Default::default();
-        Self { limits, sweep, has_swept, writer, extent, waiting, waiting_bytes, plain_bytes }
+        let (has_swept, extent, waiting, waiting_bytes, unpacked_bytes) = Default::default();
+        Self { limits, sweep, has_swept, writer, extent, waiting, waiting_bytes, unpacked_bytes }
     }
 
     /// Takes about `max_bytes` from the front of the span, and returns what they count for.
@@ -236,17 +239,24 @@ impl CompactionWriter {
             if !is_sound {
                 return Err(ReadFault::Records(span.extent.stream, held.into_inner(), span.id));
             }
-            bytes += MIN_RECORD_BYTES.max(record.bytes().len() as u64);
+            bytes += MIN_RECORD_BYTES.max(record.plain_bytes() as u64);
             span.first = held.end() + 1;
-            self.plain_bytes += record.bytes().len() as u64;
+            self.unpacked_bytes += record.bytes().len() as u64;
+            let record = record.expanded();
             let swept = self.sweep.apply(&record);
             self.has_swept |= swept.is_some();
             self.add(swept.unwrap_or(record), held);
+            // They were read by their stored size.
+            if bytes >= max_bytes {
+                break;
+            }
         }
         Ok(bytes)
     }
 
     fn add(&mut self, record: Record, held: RangeInclusive<Index>) {
+        // Zstandard does better on the entries themselves, and finds repeats across chunks.
+        let record = record.expanded();
         let (bytes, wall_ms) = (record.bytes().len() as u64, record.stream_state().wall_ms);
         // No trim has to end among records that retention has passed, and there may be years of them.
         let CompactionLimits { extent_bytes, extent_ms, .. } = match self.sweep.has_passed(&record) {

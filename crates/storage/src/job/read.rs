@@ -82,7 +82,7 @@ impl DiskRead {
                 if self.spans[span].straddles(self.query.seek.from) {
                     return reader.records(end, scratch);
                 }
-                reader.page(end, selection, Vec::new())
+                reader.page(end, selection, Vec::new(), 0)
             }
             (None, _) => Err(ReadFault::Short(end.index)),
         }
@@ -101,7 +101,8 @@ impl DiskRead {
                 other => return joined.map(Answer::Page).map_or(other, Ok),
             };
             query.seek.from = last + 1;
-            query.max_bytes = query.max_bytes.saturating_sub(page.bytes() as u32);
+            query.max_bytes = query.max_bytes.saturating_sub(page.plain_bytes() as u32);
+            page.saved_bytes += joined.as_ref().map_or(0, |earlier| earlier.saved_bytes);
             page.fragments.splice(..0, joined.take().into_iter().flat_map(|earlier| earlier.fragments));
             let through = joined.insert(page).through;
             if through.position.index != last || query.max_bytes == 0 || query.ends_at(through.closed) {
@@ -188,7 +189,8 @@ impl SpanReader<'_> {
             let locations = &self.locations(number)?[span.row(first)..=span.row(last)];
             let mut count = 0;
             while count < locations.len() && !full {
-                size += locations[count].body_bytes as usize;
+                let stored_bytes = locations[count].body_bytes;
+                size += if is_page { span.likely_plain_bytes(stored_bytes) } else { stored_bytes as usize };
                 count += 1;
                 full = size >= limit_bytes || records.len() + count >= MAX_PARTS;
             }
@@ -215,6 +217,7 @@ impl SpanReader<'_> {
     ) -> Result<Answer, ReadFault> {
         let DiskRead { query, spans, .. } = self.read;
         let (mut bytes, mut parts, mut through, mut full) = (Vec::new(), 0, start, false);
+        let mut saved_bytes = 0;
         for (number, span) in spans.iter().enumerate().skip(start.span) {
             if number == start.span + 1 {
                 spans[number..].iter().for_each(|span| span.prefetch_table(self.disk));
@@ -225,23 +228,35 @@ impl SpanReader<'_> {
                 index: if query.max_bytes == 0 { first } else { self.last(number, first)? },
             };
             let postings = span.postings(self.disk, first..=through.index, Some(selection.listed()))?;
-            let (mut count, mut size) = (0, 0);
-            for of_record in postings.chunk_by(|left, right| left.row == right.row) {
-                count += of_record.len();
-                size += of_record.iter().map(|posting| posting.length as usize).sum::<usize>();
-                full = bytes.len() + size >= query.limit_bytes() || parts + count >= MAX_PARTS;
-                if full {
-                    through.index = span.index(&of_record[0]);
-                    break;
+            let mut unread = &postings[..];
+            // A posting has only its chunk's stored size, so it may take more than one read to fill the page.
+            while !full && !unread.is_empty() {
+                let (mut count, mut size) = (0, bytes.len() + saved_bytes);
+                for of_record in unread.chunk_by(|left, right| left.row == right.row) {
+                    count += of_record.len();
+                    size += of_record.iter().map(|it| span.likely_plain_bytes(it.length)).sum::<usize>();
+                    if size >= query.limit_bytes() || parts + count >= MAX_PARTS {
+                        break;
+                    }
                 }
+                span.read_chunks(self.disk, scratch, &unread[..count], |posting, chunk| {
+                    if full && span.index(posting) > through.index {
+                        return;
+                    }
+                    bytes.extend_from_slice(chunk.bytes);
+                    (saved_bytes, parts) = (saved_bytes + chunk.saved_bytes(), parts + 1);
+                    full = bytes.len() + saved_bytes >= query.limit_bytes() || parts >= MAX_PARTS;
+                    if full {
+                        through.index = span.index(posting);
+                    }
+                })?;
+                unread = &unread[count..];
             }
-            parts += count;
-            span.read_chunks(self.disk, scratch, &postings[..count], &mut bytes)?;
             if full || query.max_bytes == 0 {
                 break;
             }
         }
-        self.page(through, selection, bytes)
+        self.page(through, selection, bytes, saved_bytes)
     }
 
     fn page(
@@ -249,10 +264,12 @@ impl SpanReader<'_> {
         through: SpanCursor,
         selection: &Selection,
         chunks: Vec<u8>,
+        saved_bytes: usize,
     ) -> Result<Answer, ReadFault> {
         let header = self.header(through)?;
         let mut page = page_through(&header.stream_state, &header.open_reservations, selection);
         page.fragments.extend((!chunks.is_empty()).then(|| chunks.into()));
+        page.saved_bytes = saved_bytes as u64;
         Ok(Answer::Page(page))
     }
 }

@@ -384,7 +384,7 @@ fn plan_for_admissions(query: &Query, log: &StreamLog) -> Option<ReadPlan> {
 }
 
 fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> ReadPlan {
-    let is_small = |record: &&Record| record.bytes().len() < LARGE_RECORD_BYTES;
+    let is_small = |record: &&Record| record.plain_bytes() < LARGE_RECORD_BYTES;
     let most = if query.want == Want::Bundles { MAX_BUNDLED_RECORDS } else { MAX_CACHED_RECORDS };
     let mut cost = 0;
     let affordable = records.take(most).take_while(|record| {

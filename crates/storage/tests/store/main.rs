@@ -4,6 +4,7 @@ mod attachments;
 mod bundles;
 mod commits;
 mod compaction;
+mod compressed;
 mod damage;
 mod folder;
 mod full_disk;

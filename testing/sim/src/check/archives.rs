@@ -271,7 +271,7 @@ fn has_entries_of(record: &Record, truth: &[Record]) -> bool {
         entries(record).filter(|(_, it)| it.is_tombstone).map(|(shard, it)| (shard, it.stamp)).collect();
     let [kept, all] = [record, truth].map(|records| {
         let entries = entries(records).filter(|(_, it)| !it.is_tombstone);
-        BTreeSet::from_iter(entries.map(|(shard, it)| (shard, it.stamp, it.time_ms, it.data)))
+        BTreeSet::from_iter(entries.map(|(shard, it)| (shard, it.stamp, it.time_ms, it.data.to_vec())))
     });
     let is_buried = |(shard, stamp, ..): &(Shard, Stamp, _, _)| {
         tombstones.iter().any(|it| it.0 == *shard && *stamp <= it.1)

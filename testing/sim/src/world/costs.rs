@@ -17,12 +17,15 @@ pub struct Costs {
     pub disk_jobs: u64,
     /// How many chunks of applications' entries were walked, by the protocol and by jobs for the disk and the bucket.
     pub walks: u64,
+    /// How many compressed chunks the same work expanded.
+    pub expansions: u64,
 }
 
 impl Costs {
     pub(super) fn count_walks<T>(&mut self, work: impl FnOnce() -> T) -> T {
-        let (before, outcome) = (walks::count(), work());
-        self.walks += walks::count() - before;
+        let (walks_before, expansions_before, outcome) = (walks::count(), walks::expansions(), work());
+        self.walks += walks::count() - walks_before;
+        self.expansions += walks::expansions() - expansions_before;
         outcome
     }
 
@@ -53,6 +56,7 @@ impl Sub for Costs {
             sends: self.sends - earlier.sends,
             disk_jobs: self.disk_jobs - earlier.disk_jobs,
             walks: self.walks - earlier.walks,
+            expansions: self.expansions - earlier.expansions,
         }
     }
 }

@@ -187,3 +187,31 @@ fn no_server_walks_the_entries_of_a_record() {
     assert_eq!(world.costs().walks, 0, "uploads");
     world.finish();
 }
+
+/// Only compaction and uploads expand chunks on a server, to compress them better.
+#[test]
+fn no_server_expands_a_chunk_to_store_copy_recover_or_serve_it() {
+    let mut shape = Shape { text_shard_in: Some(1), ..Shape::plain(3) };
+    shape.storage.cache_bytes = 64 << 10;
+    shape.storage.compact_after = None;
+    let mut world = World::healthy(shape);
+    let [east, _, far] = world.regions()[..] else { unreachable!() };
+    let (shards, session) = (Vec::from_iter(0..5), world.new_session(far));
+    let (tail, before) = (world.read(session, &shards, Start::Oldest, Until::Forever), walks::expansions());
+
+    append_large_entries(&mut world, east, 50);
+    assert_eq!((world.reading(tail).delivered.len(), world.costs().expansions), (50, 0), "live");
+    assert!(walks::expansions() >= before + 50, "the chunks reach their reader compressed");
+
+    let node = world.nodes_of(east)[0];
+    world.isolate(far);
+    world.crash(node);
+    append_large_entries(&mut world, east, 50);
+    world.mend_all();
+    world.start(node);
+    world.await_health();
+    world.run_until("the backlog", |world| world.reading(tail).delivered.len() == 100);
+    assert_eq!(world.replay(far, &shards).len(), 100);
+    assert_eq!((world.costs().expansions, world.costs().walks), (0, 0), "a restart, a backlog and a replay");
+    world.finish();
+}

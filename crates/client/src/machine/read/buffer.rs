@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Gap, Index, NodeId, Selection, Shard, Stamp, Stream};
+use sennit_wire::{Epoch, Gap, Index, NodeId, Page, Selection, Shard, Stamp, Stream};
 
 use crate::ReadError;
 use crate::machine::Entry;
@@ -65,6 +65,7 @@ impl PageOrigin {
 /// A page that has yet to be taken apart. Pages are only queued while the client is locked.
 struct QueuedPage {
     fragments: Vec<Bytes>,
+    plain_bytes: usize,
     decoded: Option<DecodedPage>,
     filter: Filter,
     provenance: PageOrigin,
@@ -127,22 +128,19 @@ impl Buffer {
         Some(entry)
     }
 
-    pub fn add(
-        &mut self,
-        fragments: Vec<Bytes>,
-        decoded: Option<DecodedPage>,
-        filter: Filter,
-        provenance: PageOrigin,
-    ) {
+    pub fn add(&mut self, page: Page, decoded: Option<DecodedPage>, filter: Filter, provenance: PageOrigin) {
+        let (plain_bytes, fragments) = (page.plain_bytes(), page.fragments);
         if !fragments.is_empty() {
-            self.bytes += fragments.iter().map(Bytes::len).sum::<usize>();
-            self.undecoded.push(QueuedPage { fragments, decoded, filter, provenance });
+            self.bytes += plain_bytes;
+            self.undecoded.push(QueuedPage { fragments, plain_bytes, decoded, filter, provenance });
         }
     }
 
     pub fn decode(&mut self, selection: &Selection) -> Result<(), ReadError> {
-        for QueuedPage { fragments, decoded, filter, provenance } in std::mem::take(&mut self.undecoded) {
-            self.bytes -= fragments.iter().map(Bytes::len).sum::<usize>();
+        for QueuedPage { fragments, plain_bytes, decoded, filter, provenance } in
+            std::mem::take(&mut self.undecoded)
+        {
+            self.bytes -= plain_bytes;
             let DecodedPage { shards, mut plain, mut atomics, tombstones, gaps } =
                 decoded.map_or_else(|| DecodedPage::new(&fragments), Ok)?;
             let is_wanted = |it: &&(Shard, Stamp, Gap)| {

@@ -233,7 +233,7 @@ impl Cursor {
     pub fn accept(&mut self, now: Time, node: NodeId, page: Page, decoded: Option<DecodedPage>) {
         (self.has_answered, self.is_at_end) = (true, page.at_end);
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
-        self.received.record(now, page.bytes() as u64);
+        self.received.record(now, page.plain_bytes() as u64);
         self.lease.iter_mut().for_each(|lease| lease.record_page(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() || self.buffer.gap.is_some() {
@@ -257,7 +257,7 @@ impl Cursor {
         // A feed's first page may repeat entries. The merge drops those that it has yet to pass.
         let start = if self.is_subscribed() { before } else { start };
         let filter = Filter { start, end, watermark: before, found_through, finding_through };
-        self.buffer.add(page.fragments, decoded, filter, provenance);
+        self.buffer.add(page, decoded, filter, provenance);
         self.watermark = before.max(self.clock.min(held_at).min(end));
         if self.watermark > before {
             self.in_the_way_since = None;

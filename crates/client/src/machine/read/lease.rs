@@ -40,7 +40,7 @@ impl ReadLease {
     }
 
     pub fn record_page(&mut self, now: Time, page: &Page) {
-        (self.pages, self.bytes) = (self.pages + 1, self.bytes + page.bytes());
+        (self.pages, self.bytes) = (self.pages + 1, self.bytes + page.plain_bytes());
         if page.watermark() >= self.need {
             self.need = self.until;
         }

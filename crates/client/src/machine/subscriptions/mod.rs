@@ -9,13 +9,14 @@
 mod session;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sennit_wire::{
     Admissions, FanOut, Fragments, Index, Lane, Malformed, NodeId, Page, Position, Request, Selection, Stamp,
-    Stream, StreamUpdate, SubscriptionChange, Time, Update, chunks, watermark,
+    Stream, StreamUpdate, SubscriptionChange, Time, Update, chunks, saved_bytes_of, watermark,
 };
 
 use self::session::Session;
@@ -217,12 +218,14 @@ impl Subscriptions {
         member.has_taken = true;
         let open =
             open_reservations.iter().filter(|reservation| member.selection.contains(reservation.shard));
+        let (fragments, saved_bytes) = member.gathered.take();
         let page = Page {
             from: seen.index + 1,
             through: *through,
             open_reservations: open.copied().collect(),
-            signature: signature.filter(|_| member.gathered.bytes() > 0),
-            fragments: member.gathered.take(),
+            signature: signature.filter(|_| !fragments.is_empty()),
+            fragments,
+            saved_bytes,
             at_end: true,
             ..Page::default()
         };
@@ -314,16 +317,17 @@ impl Subscriptions {
         };
         view.see_read(part.stream, &part.through, part.signature);
         let mut overrun = Vec::new();
-        let mut give = |call: CallId, fragment: &Bytes, range| {
+        let mut give = |call: CallId, fragment: &Bytes, range: Range<usize>| {
             let Some(member) = self.members.get_mut(&call).filter(|member| member.after.is_some()) else {
                 return;
             };
-            if member.gathered.bytes() > member.limit_bytes {
+            if member.gathered.plain_bytes() > member.limit_bytes {
                 return overrun.push(call);
-            } else if member.gathered.bytes() == 0 && self.woken.last() != Some(&member.mailbox) {
+            } else if member.gathered.plain_bytes() == 0 && self.woken.last() != Some(&member.mailbox) {
                 self.woken.push(member.mailbox);
             }
-            member.gathered.add(fragment, range);
+            let saved_bytes = if part.saved_bytes > 0 { saved_bytes_of(&fragment[range.clone()]) } else { 0 };
+            member.gathered.add(fragment, range, saved_bytes);
         };
         for fragment in std::mem::take(&mut part.fragments) {
             // A cursor leaves out what it did not ask for.

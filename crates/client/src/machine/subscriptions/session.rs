@@ -116,7 +116,7 @@ impl Session {
 
     pub fn record_update(&mut self, now: Time, update: &Update) {
         (self.updates, self.heard) = (update.number, now);
-        let bytes = update.bytes() as u64;
+        let bytes = update.plain_bytes() as u64;
         self.received_bytes += bytes;
         self.rate.record(now, bytes);
         self.unanswered =

@@ -222,7 +222,7 @@ impl UploadBuffer {
                 break;
             }
             ctx.flow.scheduler.record_sent(Background::Upload, record.bytes().len() as u64);
-            self.bytes += record.bytes().len() as u64;
+            self.bytes += record.plain_bytes() as u64;
             self.is_complete = record.stream_state().closed >= request.through
                 || record.index() >= self.until
                 || self.bytes >= max_bytes

@@ -144,10 +144,10 @@ impl RemoteAdmissions {
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
         for entry in entries_in(&page, Shard::CATALOGUE) {
-            if let Some(SplitEntry(split)) = SplitEntry::parse(entry.data) {
+            if let Some(SplitEntry(split)) = SplitEntry::parse(&entry.data) {
                 self.splits.push(split);
                 continue;
-            } else if let Some(name) = NameEntry::parse(entry.data) {
+            } else if let Some(name) = NameEntry::parse(&entry.data) {
                 self.names.push(name);
                 continue;
             }

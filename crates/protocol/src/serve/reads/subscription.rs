@@ -9,7 +9,7 @@ use std::time::Duration;
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{
     Anchor, Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, StreamState,
-    Time, chunks, chunks_with_tombstones,
+    Time, chunks, chunks_with_tombstones, saved_bytes_of,
 };
 
 use super::answer;
@@ -86,8 +86,8 @@ pub(super) struct Subscription {
     pub quiet_through: Option<(Index, Epoch)>,
     /// What it began by looking for, for as long as it has found nothing.
     search: Option<SearchKey>,
-    /// The pages that the reader has yet to confirm: the index after each, and its size.
-    unconfirmed: VecDeque<(Index, usize)>,
+    /// The pages that the reader has yet to confirm.
+    unconfirmed: VecDeque<SentPage>,
     renewed: Time,
     pub was_renewed: bool,
     /// It has been sent a page since then.
@@ -109,6 +109,13 @@ pub(super) struct Subscription {
     is_crowded: bool,
     /// How long its connection waited for its present turn.
     lingered: Duration,
+}
+
+struct SentPage {
+    /// The index after it.
+    next: Index,
+    bytes: usize,
+    plain_bytes: usize,
 }
 
 impl Subscription {
@@ -190,7 +197,7 @@ impl Subscription {
 
     pub fn renew(&mut self, ctx: &mut NodeContext, renewal: &Read, is_crowded: bool) {
         let unconfirmed_before = self.unconfirmed_bytes();
-        self.unconfirmed.retain(|(next, _)| *next > renewal.seek.from);
+        self.unconfirmed.retain(|page| page.next > renewal.seek.from);
         if self.is_replay {
             ctx.flow.scheduler.record_replayed((unconfirmed_before - self.unconfirmed_bytes()) as u64);
         }
@@ -226,13 +233,18 @@ impl Subscription {
     }
 
     fn unconfirmed_bytes(&self) -> usize {
-        self.unconfirmed.iter().map(|(_, bytes)| bytes).sum()
+        self.unconfirmed.iter().map(|page| page.bytes).sum()
+    }
+
+    /// The window counts these, since it bounds the reader's memory.
+    fn unconfirmed_plain_bytes(&self) -> usize {
+        self.unconfirmed.iter().map(|page| page.plain_bytes).sum()
     }
 
     pub fn has_room(&self) -> bool {
         let has_room = self.read.seek.after < self.read.until
             && self.unconfirmed.len() < Read::WINDOW_PAGES
-            && self.unconfirmed_bytes() < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
+            && self.unconfirmed_plain_bytes() < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
         self.unconfirmed.is_empty() || has_room
     }
 
@@ -463,6 +475,7 @@ impl Subscription {
                 page.fragments
                     .iter_mut()
                     .for_each(|it| *it = chunks_with_tombstones(it, |shard| cutoffs.of(shard), erasable));
+                page.saved_bytes = page.fragments.iter().map(|it| saved_bytes_of(it) as u64).sum();
             }
             if self.is_replay {
                 ctx.flow.scheduler.record_sent(Background::Replay, page.bytes() as u64);
@@ -522,7 +535,11 @@ impl Subscription {
         if page.watermark() >= *need {
             *need = Stamp::MAX;
         }
-        self.unconfirmed.push_back((self.next, page.bytes()));
+        self.unconfirmed.push_back(SentPage {
+            next: self.next,
+            bytes: page.bytes(),
+            plain_bytes: page.plain_bytes(),
+        });
         assert!(self.next >= page.from, "Q3: a page of {stream:?} ends before it begins");
         assert!(self.unconfirmed.len() <= Read::WINDOW_PAGES, "B2: a read of {stream:?} overran its window");
         if self.unconfirmed.len() == Read::WINDOW_PAGES {

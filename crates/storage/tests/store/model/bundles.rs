@@ -108,11 +108,11 @@ impl World {
     }
 }
 
-type Entry<'a> = (Shard, Stamp, &'a [u8]);
+type Entry = (Shard, Stamp, Vec<u8>);
 
-fn entries<'a>(chunks: impl Iterator<Item = ShardChunk<'a>>, selection: &Selection) -> Vec<Entry<'a>> {
+fn entries<'a>(chunks: impl Iterator<Item = ShardChunk<'a>>, selection: &Selection) -> Vec<Entry> {
     let of = |chunk: ShardChunk<'a>| {
-        chunk.entries().map(Result::unwrap).map(move |it| (chunk.shard, it.stamp, it.data))
+        chunk.entries().map(Result::unwrap).map(move |it| (chunk.shard, it.stamp, it.data.to_vec()))
     };
     let mut entries: Vec<_> = chunks.filter(|chunk| selection.contains(chunk.shard)).flat_map(of).collect();
     entries.sort();

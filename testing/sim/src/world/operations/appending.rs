@@ -87,7 +87,7 @@ impl World {
     /// The same, with a payload of this size, which must be at least 8.
     pub fn append_sized(&mut self, session: SessionId, shards: &[u32], bytes: usize) -> AppendId {
         let id = self.draft(session, shards);
-        self.operations.appends[id.0 as usize].data = payload(id, bytes);
+        self.operations.appends[id.0 as usize].data = self.payload(id, shards, bytes);
         self.attempt(id, session, None)
     }
 
@@ -254,9 +254,24 @@ impl World {
         self.checks.entries.stamp_of(append).is_some()
     }
 
+    /// It begins with its id. Unless its shard is for text, it can rarely be compressed, so that it fills disks.
+    fn payload(&self, id: AppendId, shards: &[u32], bytes: usize) -> Vec<u8> {
+        let shard = shards.first().copied().map_or(0, u64::from);
+        let random_bytes = match self.shape.text_shard_in {
+            _ if id.0.is_multiple_of(8) => 0,
+            Some(count) if shard.is_multiple_of(count) => bytes / 3,
+            _ => bytes,
+        };
+        let mut data = vec![id.0 as u8 | 1; bytes];
+        fastrand::Rng::with_seed(id.0).fill(&mut data[bytes - random_bytes..]);
+        data[..8].copy_from_slice(&id.0.to_le_bytes());
+        data
+    }
+
     fn draft(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
         let id = AppendId(self.operations.appends.len() as u64);
-        let data = payload(id, self.random.u32(8..=self.shape.entry_bytes as u32) as usize);
+        let bytes = self.random.u32(8..=self.shape.entry_bytes as u32) as usize;
+        let data = self.payload(id, shards, bytes);
         let (region, shards) = (self.home_of(session), shards.iter().map(Shard::from).collect());
         let conditions = Conditions::new();
         self.operations.appends.push(Append {
@@ -436,14 +451,4 @@ fn is_deserved(refused: Refused, append: &Append, was_rolled_back: bool) -> bool
         Refused::Because(refusal) if refusal.conflict().is_some() => !append.conditions.is_empty(),
         _ => false,
     }
-}
-
-/// It begins with its id. Most cannot be compressed, so that they fill disks.
-fn payload(id: AppendId, bytes: usize) -> Vec<u8> {
-    let mut data = vec![id.0 as u8 | 1; bytes];
-    if !id.0.is_multiple_of(8) {
-        fastrand::Rng::with_seed(id.0).fill(&mut data);
-    }
-    data[..8].copy_from_slice(&id.0.to_le_bytes());
-    data
 }
