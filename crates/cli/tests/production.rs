@@ -323,7 +323,7 @@ fn sigterm_ends_a_node_cleanly_and_its_log_is_json() {
 fn a_failed_write_stops_the_node_with_a_reason() {
     let mut site = Site::new();
     site.start("trap '' XFSZ; ulimit -f 40000");
-    fs::write(site.folder.path().join("lines"), ("x".repeat(500_000) + "\n").repeat(100)).unwrap();
+    fs::write(site.folder.path().join("lines"), (random_text(500_000) + "\n").repeat(100)).unwrap();
     let mut append = Command::new(SENNIT);
     append.args([
         "append",
@@ -389,10 +389,15 @@ fn a_collector_that_resumes_gets_the_lines_that_waited() {
     assert!(BufReader::new(collector).lines().any(|line| line.unwrap().contains("leading the controller")));
 }
 
+/// LZ4 cannot shrink it, so it takes this much of the log.
+fn random_text(bytes: usize) -> String {
+    (0..bytes).map(|_| fastrand::alphanumeric()).collect()
+}
+
 /// Enough to need many new files, if a segment has 64 KiB.
 async fn fill_segments(client: &Client) {
     for _ in 0..20 {
-        client.session().append(0, vec![7; 40_000]).await.unwrap();
+        client.session().append(0, random_text(40_000)).await.unwrap();
     }
 }
 

@@ -97,7 +97,7 @@ pub struct RegionConfig {
     /// The region keeps each entry for at least this long after it is appended or admitted there.
     #[serde(with = "humantime_serde")]
     pub retain_age: Option<Duration>,
-    /// The region keeps at least this much of its newest log, counting each entry once and no padding.
+    /// The region keeps at least this much of its newest log, counting each entry once, uncompressed, and no padding.
     #[serde(deserialize_with = "size")]
     pub retain_bytes: Option<u64>,
     /// Where it keeps history and a backup: `s3://BUCKET/PREFIX`, or a folder that all of its nodes share. `{region}` stands for its name.

@@ -34,7 +34,7 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// A quota: the node behaves as if the disk were this size.
     pub max_bytes: Option<u64>,
-    /// The region keeps at least this much of its newest log, counting each entry once and no padding.
+    /// The region keeps at least this much of its newest log, counting each entry once, uncompressed, and no padding.
     pub retain_bytes: Option<u64>,
     /// The region keeps each entry for at least this long after it is appended or admitted there.
     pub retain_age: Option<Duration>,

@@ -16,7 +16,7 @@ pub struct RegionSettings {
     pub revision: u64,
     /// The region keeps each entry for at least this long after it is appended or admitted there.
     pub retain_age_ms: Option<u64>,
-    /// The region keeps at least this much of its newest log, counting each entry once and no padding.
+    /// The region keeps at least this much of its newest log, counting each entry once, uncompressed, and no padding.
     pub retain_bytes: Option<u64>,
     /// Where it keeps history and a backup: `s3://BUCKET/PREFIX`, or a folder that all of its nodes share.
     pub bucket: Option<String>,

@@ -76,7 +76,7 @@ fn a_record_has_the_same_entries() {
     for chunk in record.chunks() {
         for entry in chunk.entries().map(Result::unwrap) {
             let reservation = entry.atomic.map(|atomic| atomic.reservation);
-            entries.push((chunk.shard.0, entry.stamp, reservation, str::from_utf8(&entry.data).unwrap()));
+            entries.push((chunk.shard.0, entry.stamp, reservation, entry.data.into_bytes(record.bytes())));
         }
     }
     let expected = [
@@ -85,7 +85,11 @@ fn a_record_has_the_same_entries() {
         (3, stamp(29), Some(stamp(28)), "atomic"),
         (259, stamp(31), None, ""),
     ];
-    assert_eq!(entries, expected, "{ADVICE}");
+    assert_eq!(
+        entries,
+        expected.map(|(shard, stamp, reservation, data)| (shard, stamp, reservation, data.into())),
+        "{ADVICE}"
+    );
 }
 
 fn check_frames<T: Wire + PartialEq + Debug>(name: &str, messages: impl IntoIterator<Item = T>) {

@@ -106,7 +106,7 @@ pub async fn fail_reads(rig: &Rig, node: &str) {
         indexes
     };
     while indexes().len() < 3 {
-        client.session().append(0, vec![7; 256 << 10]).await.unwrap();
+        client.session().append(0, Vec::from_iter((0..256 << 10).map(|_| fastrand::u8(..)))).await.unwrap();
     }
     // These are finished, and the node has yet to open them for reading. A folder cannot be read.
     for index in &indexes()[..2] {

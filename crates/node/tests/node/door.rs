@@ -8,7 +8,7 @@ use sennit_wire::{
     ReadId, Rejection, Request, Response, Seek, Selection, Shard, Stamp, Stream, VersionRange,
 };
 
-use crate::fixture::{Fixture, eventually};
+use crate::fixture::{Fixture, eventually, random_bytes};
 use crate::raw::{Raw, hello};
 
 async fn assert_serving(fixture: &Fixture) {
@@ -123,7 +123,7 @@ async fn a_client_that_asks_for_much_and_takes_nothing_is_closed() {
     fixture.configure("east-1", |config| config.max_clients = Some(2));
     let fixture = fixture.started();
     let session = fixture.client("east", "").await.session();
-    session.append(0, vec![7; 1 << 20]).await.unwrap();
+    session.append(0, random_bytes(1 << 20)).await.unwrap();
 
     let (mut stuck, mut requests) = (Raw::client(&fixture, None).await.unwrap(), Framer::default());
     for cursor in 0..1000 {
@@ -156,7 +156,7 @@ async fn pages_ahead_of(request: Request) -> u64 {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let client = fixture.client("east", "").await;
     let session = client.session();
-    session.append(0, vec![7; 1 << 20]).await.unwrap();
+    session.append(0, random_bytes(1 << 20)).await.unwrap();
 
     let mut slow = Raw::client(&fixture, None).await.unwrap();
     for cursor in 0..PAGES {

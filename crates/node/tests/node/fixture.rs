@@ -175,3 +175,8 @@ pub async fn eventually(mut condition: impl AsyncFnMut() -> bool) {
     })
     .await
 }
+
+/// They cannot be compressed, so they take as much room on links and disks as they do here.
+pub fn random_bytes(count: usize) -> Vec<u8> {
+    (0..count).map(|_| fastrand::u8(..)).collect()
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sennit::{Client, Start, Until};
 use sennit_wire::NodeId;
 
-use crate::fixture::{Fixture, SHARDS, eventually, patiently};
+use crate::fixture::{Fixture, SHARDS, eventually, patiently, random_bytes};
 use crate::relay::Relay;
 
 /// Two regions of one node. All that east sends to far crosses the relay.
@@ -145,7 +145,7 @@ async fn an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_asid
     // At most 200 kB/s on each connection.
     relays.iter().for_each(|relay| relay.extra_pause_ms.store(15, SeqCst));
     let (session, began) = (client.session(), std::time::Instant::now());
-    let mut append = std::pin::pin!(session.append(0, vec![7; 1 << 20]));
+    let mut append = std::pin::pin!(session.append(0, random_bytes(1 << 20)));
     while tokio::time::timeout(FAILURE_TIMEOUT / 8, &mut append).await.map(Result::unwrap).is_err() {
         for report in client.reports().await.into_iter().flat_map(|(_, report)| report) {
             assert_eq!(report.controller.set_aside, []);

@@ -6,7 +6,7 @@ use sennit_wire::{
 };
 
 use crate::door::read_all;
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, random_bytes};
 use crate::http::Port;
 use crate::raw::Raw;
 
@@ -30,10 +30,6 @@ fn entries_in(fragment: &[u8]) -> Vec<(Shard, Vec<u8>)> {
         entries.extend(chunk.entries().map(|entry| (chunk.shard, entry.unwrap().data.to_vec())));
     }
     entries
-}
-
-fn random_bytes(count: usize) -> Vec<u8> {
-    (0..count).map(|_| fastrand::u8(..)).collect()
 }
 
 #[tokio::test]

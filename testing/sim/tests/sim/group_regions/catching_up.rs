@@ -47,8 +47,10 @@ fn hire_while_copying(mut shape: Shape, (slow, bytes_per_s): (Origin, u64), cut_
     let mut shop = Shop::in_world(World::new(shape, 1));
     shop.trade(2);
     shop.world.isolate(slow);
-    for _ in 0..60 {
-        shop.run(EAST, async |client| client.session().append(0, vec![0; 50_000]).await.unwrap());
+    for seed in 0..60 {
+        let mut noise = vec![0; 50_000];
+        fastrand::Rng::with_seed(seed).fill(&mut noise);
+        shop.run(EAST, async move |client| client.session().append(0, noise).await.unwrap());
         shop.world.run_for(Duration::from_millis(200));
     }
     shop.hire(EAST);
