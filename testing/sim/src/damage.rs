@@ -14,6 +14,9 @@ use crate::rng::{RngExt, ms};
 use crate::{Death, Shape, Tally, World};
 
 const EAST: Origin = Origin(0);
+/// One shard's entries end with this, so that their chunks are compressed.
+const PADDING: [u8; 600] = [b' '; 600];
+
 const SHARDS: u32 = 4;
 
 pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
@@ -54,7 +57,7 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
     tally.add_time(&world);
 }
 
-/// Each entry has a record of its own. Its bytes are random, so that they can be found in a pack too.
+/// Each entry has a record of its own. It begins with random bytes, so that they can be found once they are compressed.
 fn append(world: &mut World, random: &mut Rng) -> Vec<Vec<u8>> {
     let (process, longest) = (world.new_process(EAST), random.pick(&[40, 300, 3000]));
     let (session, pause) = (process.client().session(), ms(random.pick(&[5, 40])));
@@ -62,6 +65,9 @@ fn append(world: &mut World, random: &mut Rng) -> Vec<Vec<u8>> {
     for number in 0..random.u32(40..300) {
         let mut data = vec![0; random.usize(24..longest)];
         random.fill(&mut data);
+        if number % SHARDS == 0 {
+            data.extend(PADDING);
+        }
         entries.push(data.clone());
         let session = session.clone();
         world
@@ -75,6 +81,7 @@ fn append(world: &mut World, random: &mut Rng) -> Vec<Vec<u8>> {
 /// Changes one byte in one of the node's copies of the data. Returns its file and offset.
 fn spoil(world: &World, node: NodeId, data: &[u8], random: &mut Rng) -> Option<(String, usize)> {
     let (disk, mut copies) = (world.disk(node), Vec::new());
+    let data = data.strip_suffix(&PADDING).unwrap_or(data);
     let within = random.usize(..data.len());
     for (name, length) in disk.list().expect("the disk has power") {
         let mut bytes = vec![0; length as usize];

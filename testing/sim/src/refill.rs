@@ -36,6 +36,7 @@ impl Refill {
         let mut random = Rng::with_seed(seed.rotate_left(24));
         let sizes: &[u16] = [&[3, 3][..], &[4], &[4, 3], &[3, 1, 3]][seed as usize / 16 % 4];
         let mut shape = Shape { trims_shards: true, ..Shape::of(sizes, random.u16(1..=2), 4) };
+        (shape.entry_bytes, shape.text_shard_in) = (900, Some(2));
         (shape.storage.has_bucket, shape.storage.local_bytes) = (true, Some(0));
         (shape.tuning.upload_after, shape.remote_hop) = (ms(100), ms(random.pick(&[3, 25])));
         choices.push_str(&format!("\nand then losses in the buckets of {shape}"));

@@ -99,7 +99,7 @@ impl Committed {
     }
 
     fn end(&self) -> u64 {
-        self.offset + self.record.bytes().len() as u64
+        self.offset + self.record.plain_bytes() as u64
     }
 }
 
