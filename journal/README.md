@@ -150,6 +150,7 @@ Older entries use earlier words:
 | 656 | [Writing the log from the records](656-writing-the-log-in-place.md) | In use |
 | 657 | [More spare segments, and records aligned in frames](657-spare-segments-and-aligned-frames.md) | Not kept |
 | 662 | [A record summarizes its entries](662-a-record-summarizes-its-entries.md) | In use |
+| 710 | [Compress once, at the head](710-compress-once-at-the-head.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
 
 ## Reading
