@@ -71,4 +71,4 @@ The plan was to delete the LZ4 between regions. It assumed that chunks are large
 
 Five of the first 60 seeds failed T1 or T6. The simulator's check measured `retain_bytes` in stored bytes, which had been the same as plain ones until now.
 
-Several tests filled a link or a segment with one repeated byte. They now use random bytes of the same length.
+Several tests filled a link or a segment with one repeated byte. They now use random bytes of the same length. So did one in eight of the simulator's payloads, which failed eight scripts of slow links.

@@ -34,7 +34,7 @@ pub struct Shape {
     pub limits: Limits,
     /// The longest payload.
     pub entry_bytes: usize,
-    /// One shard in this many has payloads that compress. The others' mostly do not.
+    /// One shard in this many has payloads that compress. The others' do not.
     pub text_shard_in: Option<u64>,
     /// Whether clients trim shards, or give topics a retention of their own.
     pub trims_shards: bool,

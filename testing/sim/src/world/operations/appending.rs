@@ -254,16 +254,17 @@ impl World {
         self.checks.entries.stamp_of(append).is_some()
     }
 
-    /// It begins with its id. Unless its shard is for text, it can rarely be compressed, so that it fills disks.
+    /// It begins with its id. Unless its shard is for text, a head cannot compress it, so that it fills links and disks.
     fn payload(&self, id: AppendId, shards: &[u32], bytes: usize) -> Vec<u8> {
         let shard = shards.first().copied().map_or(0, u64::from);
-        let random_bytes = match self.shape.text_shard_in {
-            _ if id.0.is_multiple_of(8) => 0,
-            Some(count) if shard.is_multiple_of(count) => bytes / 3,
-            _ => bytes,
-        };
-        let mut data = vec![id.0 as u8 | 1; bytes];
-        fastrand::Rng::with_seed(id.0).fill(&mut data[bytes - random_bytes..]);
+        let mut data = vec![0; bytes];
+        fastrand::Rng::with_seed(id.0).fill(&mut data);
+        if self.shape.text_shard_in.is_some_and(|count| shard.is_multiple_of(count)) {
+            data[..bytes / 3 * 2].fill(id.0 as u8 | 1);
+        } else if id.0.is_multiple_of(8) {
+            // A pack's Zstandard shrinks these, and a head's LZ4 does not.
+            data.iter_mut().for_each(|byte| *byte %= 64);
+        }
         data[..8].copy_from_slice(&id.0.to_le_bytes());
         data
     }
