@@ -73,7 +73,7 @@ impl Task {
         let note = self.model.borrow_mut().add_entry(self.began, &topics);
         let entry = NewEntry::new(note.to_string()).key(self.random.u8(..16).to_string());
         // Half are large enough to be compressed.
-        let entry = if note % 2 == 0 { entry.header("padding", " ".repeat(500)) } else { entry };
+        let entry = if note.is_multiple_of(2) { entry.header("padding", " ".repeat(500)) } else { entry };
         let outcome = match &topics[..] {
             [topic] => self.session.append(topic, entry).await,
             topics => self.session.append_atomic(topics, entry).await,
