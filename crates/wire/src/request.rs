@@ -344,13 +344,13 @@ pub struct LaneClock {
     pub clock: Stamp,
 }
 
-/// How long a batch waited for its head's group commit. Its client could have sent it that much later, and
-/// so learns when to send the next, with no need of a common clock.
+/// How long an append waited for the first group commit after its head took it up. Its client could have sent it that
+/// much later, and so learns when to send the next, with no need of a common clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct BatchTiming {
-    pub waited_us: u16,
+    pub waited_us: u32,
     /// The time from one group commit to the next.
-    pub length_us: u16,
+    pub length_us: u32,
 }
 
 /// Why a client can get nothing done until an operator acts.

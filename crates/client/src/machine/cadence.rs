@@ -109,7 +109,7 @@ mod tests {
             let arrived_us = sent_us + random.u64(200..400);
             let commit_us = arrived_us.next_multiple_of(LENGTH_US);
             let timing =
-                BatchTiming { waited_us: (commit_us - arrived_us) as u16, length_us: LENGTH_US as u16 };
+                BatchTiming { waited_us: (commit_us - arrived_us) as u32, length_us: LENGTH_US as u32 };
             now_us = sent_us + 1;
             cadence.record(Time(now_us * 1000), Time(sent_us * 1000), timing);
             waits.push(commit_us - planned_us);
@@ -125,7 +125,7 @@ mod tests {
             for gap_ms in gaps_ms.iter().cycle().take(100) {
                 now = now + Duration::from_millis(*gap_ms);
                 waits += u32::from(cadence.send_at(now).is_some());
-                cadence.record(now, now, BatchTiming { waited_us: 3000, length_us: LENGTH_US as u16 });
+                cadence.record(now, now, BatchTiming { waited_us: 3000, length_us: LENGTH_US as u32 });
             }
             waits
         };

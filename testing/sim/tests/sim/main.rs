@@ -30,6 +30,7 @@ mod group_steering;
 mod group_topics;
 mod groups;
 mod growth;
+mod guards;
 mod histories;
 mod history;
 mod history_faults;

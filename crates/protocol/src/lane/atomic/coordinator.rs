@@ -5,14 +5,14 @@
 use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use sennit_wire::{Anchor, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use sennit_wire::{Anchor, AppendId, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
 use super::guards::{TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
 use crate::context::NodeContext;
 use crate::lane::log::{PendingAppend, RecordBuilder, ReplyTo};
-use crate::messages::{AtomicMessage, Proposal, ToCoordinator, ToParticipant};
+use crate::messages::{AtomicMessage, ConnectionId, Proposal, ToCoordinator, ToParticipant};
 use crate::state::{AtomicEntry, Attempt, Decision, DedupStatus, LoggedAt};
 use crate::timeouts::{ATTEMPT_TIMEOUT, CLIENT_SILENCE_TIMEOUT, SLOW_ATTEMPT_TIMEOUT};
 
@@ -28,7 +28,7 @@ pub(crate) struct Coordinator {
     next_number: u64,
     undecided: FxHashMap<Attempt, Box<Undecided>>,
     /// Their callers, so that one who asks again begins no second attempt.
-    reply_tos: FxHashSet<ReplyTo>,
+    callers: FxHashSet<(ConnectionId, AppendId)>,
     /// The payloads of the undecided and the unfinished.
     bytes: usize,
     /// The lane's decisions that some reservation has yet to hear, as of the builder's draft.
@@ -154,7 +154,7 @@ impl Coordinator {
         queue: &mut TagQueue,
         pending: PendingAppend,
     ) {
-        if !self.reply_tos.insert(pending.reply_to()) {
+        if !self.callers.insert((pending.from, pending.append.id)) {
             reached!("a retry found its append under way");
             return;
         }
@@ -383,7 +383,7 @@ impl Coordinator {
     /// To be called as an attempt stops being undecided.
     fn release(&mut self, pending: &PendingAppend) {
         self.bytes -= parts(pending).1.len();
-        let was_under_way = self.reply_tos.remove(&pending.reply_to());
+        let was_under_way = self.callers.remove(&(pending.from, pending.append.id));
         assert!(was_under_way, "A1: an attempt at {:?} ended twice", pending.append.id);
     }
 
@@ -478,7 +478,7 @@ impl Coordinator {
             given_up.push(undecided.pending);
         }
         given_up.iter().for_each(|pending| self.release(pending));
-        assert_eq!(self.reply_tos.len(), self.undecided.len(), "A1: each caller has one undecided attempt");
+        assert_eq!(self.callers.len(), self.undecided.len(), "A1: each caller has one undecided attempt");
         assert_eq!(self.attempts_by_stamp.len(), self.unfinished.len(), "A5: each decision is kept");
         assert!(self.bytes == 0 || self.under_way() > 0, "B1: a coordinator has bytes, and no attempt");
         for (attempt, undecided) in &mut self.undecided {

@@ -120,8 +120,9 @@ impl Head {
     fn attempt(
         &mut self,
         ctx: &mut NodeContext,
-        pending: PendingAppend,
+        mut pending: PendingAppend,
     ) -> Result<(), (BlockedOn, PendingAppend)> {
+        pending.timing = ctx.flow.interval.timing(pending.arrived);
         if !self.has_room(ctx) {
             return Err((BlockedOn::Room, pending));
         }
@@ -316,9 +317,7 @@ impl Head {
                 },
             );
         }
-        let answer =
-            pending.reply_to().on_commit_with_timing(receipt, ctx.flow.interval.timing(pending.arrived));
-        self.builder.on_commit(match (answer, place) {
+        self.builder.on_commit(match (pending.reply_to().on_commit(receipt), place) {
             (OnCommit::Respond(to, receipt), Some(place)) => {
                 OnCommit::RespondToRun(to, receipt, place.into())
             }

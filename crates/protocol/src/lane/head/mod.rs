@@ -174,7 +174,8 @@ impl Head {
             Request::Append(append) => {
                 assert!(!ctx.is_rolled_back(), "C7: a region that has lost entries took an append");
                 let claim = KeyClaim::of(principal, &append).map(Box::new);
-                self.submit(ctx, PendingAppend { from, principal, append, claim, arrived: ctx.now })
+                let (arrived, timing) = (ctx.now, None);
+                self.submit(ctx, PendingAppend { from, principal, append, claim, arrived, timing })
             }
             Request::Fence { id, writer, .. } => self.fence(ctx, from, principal, id, writer),
             Request::AdvanceClock { stamp, .. } => self.handle_advance_clock(ctx, stamp),

@@ -19,11 +19,13 @@ pub(crate) struct PendingAppend {
     /// If the append has a key.
     pub claim: Option<Box<KeyClaim>>,
     pub arrived: Time,
+    /// For its receipt, as of when the head last took it up. The intervals that an agreement then takes are no lateness.
+    pub timing: Option<BatchTiming>,
 }
 
 impl PendingAppend {
     pub fn reply_to(&self) -> ReplyTo {
-        ReplyTo { connection: self.from, lane: self.append.lane, id: self.append.id }
+        ReplyTo { connection: self.from, lane: self.append.lane, id: self.append.id, timing: self.timing }
     }
 
     pub fn bytes(&self) -> usize {
@@ -137,29 +139,23 @@ impl PendingAppend {
 }
 
 /// Where an append's receipt goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct ReplyTo {
     connection: ConnectionId,
     lane: Lane,
     id: AppendId,
+    timing: Option<BatchTiming>,
 }
 
 impl ReplyTo {
     pub fn on_commit(self, receipt: Receipt) -> OnCommit {
-        self.on_commit_with_timing(receipt, None)
-    }
-
-    pub fn on_commit_with_timing(self, receipt: Receipt, timing: Option<BatchTiming>) -> OnCommit {
-        self.on_commit_with(receipt, timing, Vec::new())
+        self.on_commit_with_parts(receipt, Vec::new())
     }
 
     pub fn on_commit_with_parts(self, receipt: Receipt, parts: Vec<Anchor>) -> OnCommit {
-        self.on_commit_with(receipt, None, parts)
-    }
-
-    fn on_commit_with(self, receipt: Receipt, timing: Option<BatchTiming>, parts: Vec<Anchor>) -> OnCommit {
         // These are filled in when the record commits.
         let (position, signature) = (Position::default(), None);
+        let timing = self.timing;
         OnCommit::Respond(
             self.connection,
             Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts, signature },
@@ -180,7 +176,7 @@ impl ReplyTo {
                 id: self.id,
                 receipt,
                 position,
-                timing: None,
+                timing: self.timing,
                 parts,
                 signature,
             },
