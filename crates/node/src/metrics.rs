@@ -289,7 +289,7 @@ struct Scrape {
 }
 
 impl Scrape {
-    fn counters(&self) -> [(&str, &str, f64); 16] {
+    fn counters(&self) -> [(&str, &str, f64); 17] {
         let Report { totals, disk, bucket, cpu_ms, .. } = &self.report;
         [
             ("entries", "Entries appended in the lanes that this node leads", totals.entries as f64),
@@ -302,6 +302,11 @@ impl Scrape {
                 "atomic_entries",
                 "Atomic entries appended in the lanes that it leads",
                 totals.atomic_entries as f64,
+            ),
+            (
+                "guard_fallbacks",
+                "Conditional appends that found a tag busy, and went on to lock their lanes one at a time",
+                totals.guard_fallbacks as f64,
             ),
             ("refusals", "Appends refused", totals.refusals as f64),
             ("duplicates", "Retries answered without appending", totals.duplicates as f64),

@@ -351,6 +351,8 @@ pub struct Totals {
     pub entries: u64,
     pub entry_bytes: u64,
     pub atomic_entries: u64,
+    /// Conditional appends that found a tag busy, and went on to lock their lanes one at a time.
+    pub guard_fallbacks: u64,
     pub refusals: u64,
     pub duplicates: u64,
     pub read_bytes: u64,

@@ -48,6 +48,7 @@ mod transcript;
 mod burst;
 mod campaign;
 mod check;
+mod contention;
 mod crowd;
 mod cuts;
 mod damage;

@@ -24,7 +24,9 @@ use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
 use crate::workload::Workload;
-use crate::{Limits, MARKS, Shape, Transcript, Verdict, World, damage, lifetimes, liveness, readers};
+use crate::{
+    Limits, MARKS, Shape, Transcript, Verdict, World, contention, damage, lifetimes, liveness, readers,
+};
 
 /// How often the flow between regions is judged, and how many times more after the last heal.
 const LOOK_EVERY: Duration = ms(20);
@@ -185,6 +187,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     tally.evidence.insert((Promise::Durable, "entries restored from a bucket"), restored as u64);
     tally.evidence.extend(losses.into_iter().map(|(what, count)| ((Promise::Durable, what), count)));
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
+    if contention::is_in(seed) {
+        let timed = contention::run(seed, choices, delays);
+        tally.evidence.insert((Promise::Guarded, "rivals for tags timed"), timed);
+    }
     if Restores::is_in(seed) {
         let judged = Restores::run(seed, choices);
         tally.evidence.insert((Promise::Durable, "states and groups resumed after a restore"), judged);

@@ -52,6 +52,18 @@ pub enum ToParticipant {
     /// As `Abort`, from a coordinator that does not know the attempt, and has lost decisions in an overrule.
     #[wire(tag = 4)]
     AbortInDoubt { attempt: Attempt, reservation: Stamp },
+    /// As `Propose`, but it must not wait for a tag, since the attempt may hold tags in a higher lane.
+    #[wire(tag = 5)]
+    TryPropose(Proposal),
+}
+
+impl ToParticipant {
+    pub(crate) fn proposal(&self) -> Option<&Proposal> {
+        match self {
+            Self::Propose(proposal) | Self::TryPropose(proposal) => Some(proposal),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -70,6 +82,9 @@ pub enum ToCoordinator {
     /// In place of a reservation, from a lane in which a guard has failed.
     #[wire(tag = 4)]
     GuardFailed { attempt: Attempt, refusal: Refusal },
+    /// In place of a reservation, from a lane in which a `TryPropose` would have had to wait.
+    #[wire(tag = 5)]
+    Busy { attempt: Attempt },
 }
 
 /// Messages for one lane, encoded as they were made. A message is ten times as large in memory, and thousands

@@ -10,6 +10,7 @@ use crate::state::KeyClaim;
 
 const A0: (u32, char) = (0, 'a');
 const A1: (u32, char) = (1, 'a');
+const A2: (u32, char) = (2, 'a');
 
 fn two_lanes() -> Region {
     Region::new(&[&[0, 1], &[2, 3]])
@@ -53,6 +54,61 @@ fn rivals_with_different_coordinators_do_not_wait_for_each_other() {
     rivals.iter().for_each(|rival| region.submit(rival));
     region.run();
     assert!(rivals.iter().all(|rival| region.truth.receipt(rival.id).is_some()));
+}
+
+fn three_lanes() -> Region {
+    Region::new(&[&[0, 1], &[2, 3], &[4, 5]])
+}
+
+/// Lane 2 decides it.
+fn wide_transfer(writer: u64) -> Append {
+    conditional(3, writer, &[0, 1, 2], &[A0, A1, A2], &[A0, A1, A2])
+}
+
+#[test]
+fn all_lanes_are_asked_at_once_and_a_dead_one_s_rivals_are_soon_freed() {
+    let mut region = three_lanes();
+    region.paused.insert(0);
+    region.submit(&wide_transfer(1));
+    region.run();
+    assert!(region.transcript().contains("lane 1 commits Tags, OpenReservation"));
+    region.wait(Duration::from_millis(500));
+    region.stamp(&conditional(3, 2, &[1], &[A1], &[A1]));
+}
+
+#[test]
+fn an_attempt_that_finds_a_tag_busy_frees_the_higher_lanes_and_waits_in_order() {
+    let mut region = Region::new(&[&[0, 1], &[2, 3], &[4, 5], &[6, 7]]);
+    let holder = conditional(4, 1, &[0, 3], &[(3, 'z')], &[A0]);
+    region.submit(&holder);
+    region.steps(1);
+    region.paused.insert(6);
+    let wide = conditional(4, 2, &[0, 1, 2], &[A0, A1, A2], &[]);
+    region.submit(&wide);
+    region.run();
+    let transcript = region.transcript();
+    assert!(transcript.contains("lane 0 tells lane 2 Busy"), "{transcript}");
+    let passing = region.stamp(&conditional(4, 3, &[1], &[], &[A1]));
+    assert_eq!(region.truth.receipt(wide.id), None);
+    region.paused.clear();
+    region.run();
+    assert!(matches!(region.truth.receipt(wide.id), Some(Receipt::Stamped(stamp)) if stamp > passing));
+    assert_eq!(region.nodes[4].server.report().totals.guard_fallbacks, 1);
+    region.repeat_the_past();
+    region.run();
+    region.truth.check_settled().unwrap();
+}
+
+#[test]
+fn one_of_a_hundred_rivals_on_three_lanes_wins_and_no_time_passes() {
+    let mut region = three_lanes();
+    let rivals =
+        Vec::from_iter([under_key(wide_transfer(1))].into_iter().chain((2..=100).map(wide_transfer)));
+    rivals.iter().for_each(|rival| region.submit(rival));
+    region.run();
+    let receipts = rivals.iter().map(|rival| region.truth.receipt(rival.id).expect("none is left waiting"));
+    assert_eq!(receipts.filter(|receipt| matches!(receipt, Receipt::Stamped(_))).count(), 1);
+    region.truth.check_settled().unwrap();
 }
 
 #[test]

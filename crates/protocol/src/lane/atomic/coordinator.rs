@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use sennit_wire::{Anchor, AppendId, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use sennit_wire::{
+    Anchor, AppendId, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time,
+};
 use smallvec::SmallVec;
 
-use super::guards::{TagQueue, Verdict, Waiter};
+use super::guards::{Locking, TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
 use crate::context::NodeContext;
 use crate::lane::log::{PendingAppend, RecordBuilder, ReplyTo};
@@ -46,6 +48,7 @@ struct Undecided {
     pending: PendingAppend,
     /// Each participant in ascending order, and its reservation once that is known.
     reservations: SmallVec<[(Lane, Option<Stamp>); 2]>,
+    locking: Locking,
     backoff: Backoff,
 }
 
@@ -169,16 +172,44 @@ impl Coordinator {
             lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
         reservations.sort_unstable();
         reservations.dedup();
-        self.next_number += 1;
+        // One lane is in order by itself, and may as well wait.
+        let to_lock = reservations.iter().filter(|(lane, _)| tagged().any(|it| it == *lane)).take(2).count();
+        let locking = if to_lock > 1 { Locking::AtOnce } else { Locking::InOrder };
         self.bytes += data.len();
-        let attempt = Attempt { generation: builder.generation, number: self.next_number };
-        let undecided = Box::new(Undecided { pending, reservations, backoff: Backoff::new(ctx.now) });
+        let attempt = self.next_attempt(builder);
+        let undecided =
+            Box::new(Undecided { pending, reservations, locking, backoff: Backoff::new(ctx.now) });
         if undecided.reservations.is_empty() {
             self.decide(ctx, builder, outbox, queue, attempt, undecided);
         } else {
             undecided.propose(ctx.setup.layout, outbox, attempt);
             self.undecided.insert(attempt, undecided);
         }
+    }
+
+    fn next_attempt(&mut self, builder: &RecordBuilder) -> Attempt {
+        self.next_number += 1;
+        Attempt { generation: builder.generation, number: self.next_number }
+    }
+
+    /// Aborts an attempt that found a tag busy, and begins another that goes in order. It has a new number, or else
+    /// a late answer could pass an aborted reservation off as one of its own.
+    fn fall_back(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &RecordBuilder,
+        outbox: &mut Outbox,
+        busy: Attempt,
+    ) {
+        let Some(mut undecided) = self.undecided.remove(&busy) else { return };
+        reached!("an attempt found a tag busy, and began again in order");
+        ctx.totals.guard_fallbacks += 1;
+        undecided.abort(outbox, busy);
+        undecided.reservations.iter_mut().for_each(|(_, reservation)| *reservation = None);
+        (undecided.locking, undecided.backoff) = (Locking::InOrder, Backoff::new(ctx.now));
+        let attempt = self.next_attempt(builder);
+        undecided.propose(ctx.setup.layout, outbox, attempt);
+        self.undecided.insert(attempt, undecided);
     }
 
     /// Notes that a participant has answered. Returns whether the lane had been suspected.
@@ -205,6 +236,10 @@ impl Coordinator {
                 Some(it) if it.decision.reservations.contains(&(from, reservation)) => {
                     it.announce(ctx, builder, outbox, attempt)
                 }
+                // Only this head could have decided it. The attempt that took its place may be waiting for its tags.
+                None if attempt.generation == builder.generation => {
+                    outbox.send_to_participant(from, ToParticipant::Abort { attempt, reservation })
+                }
                 // No one can now decide for this reservation: earlier heads are fenced once this reply's
                 // record is committed, and a later head would not let that record commit.
                 _ => {
@@ -218,6 +253,7 @@ impl Coordinator {
             },
             ToCoordinator::Finished { attempt } => self.handle_finished(ctx, builder, from, attempt),
             ToCoordinator::Alive => {}
+            ToCoordinator::Busy { attempt } => self.fall_back(ctx, builder, outbox, attempt),
             ToCoordinator::DiskFull { attempt } => {
                 self.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull)
             }
@@ -520,18 +556,20 @@ impl Undecided {
         self.reservations.iter().filter(|(_, reservation)| reservation.is_none()).map(|(lane, _)| *lane)
     }
 
-    fn is_tagged_in(&self, layout: Layout, lane: Lane) -> bool {
-        self.pending.append.body.tagging().is_some_and(|it| it.lanes(layout).any(|tagged| tagged == lane))
+    /// Whether the lane is asked only in its turn.
+    fn has_turn(&self, layout: Layout, lane: Lane) -> bool {
+        let tagging = self.pending.append.body.tagging().filter(|_| self.locking == Locking::InOrder);
+        tagging.is_some_and(|it| it.lanes(layout).any(|tagged| tagged == lane))
     }
 
-    /// Lanes with tags are asked one at a time, in ascending order, so that no two attempts wait for each other.
+    /// Lanes that may let it wait are asked one at a time, in ascending order, so that no two attempts wait for each other.
     fn next_to_lock(&self, layout: Layout) -> Option<Lane> {
-        self.silent().find(|lane| self.is_tagged_in(layout, *lane))
+        self.silent().find(|lane| self.has_turn(layout, *lane))
     }
 
     /// The silent lanes whose turn it is.
     fn asked(&self, layout: Layout) -> impl Iterator<Item = Lane> {
-        self.silent().filter(move |lane| !self.is_tagged_in(layout, *lane)).chain(self.next_to_lock(layout))
+        self.silent().filter(move |lane| !self.has_turn(layout, *lane)).chain(self.next_to_lock(layout))
     }
 
     fn proposed(&self) -> impl Iterator<Item = (Lane, Stamp)> {
@@ -546,11 +584,14 @@ impl Undecided {
         let shards = parts(&self.pending).0.iter().copied();
         let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
         let tagging = self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
-        assert!(
-            tagging.is_none() || self.next_to_lock(layout) == Some(lane),
-            "A7: lane {lane} is out of turn"
-        );
-        outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, tagging }));
+        let may_wait = tagging.is_some() && self.locking == Locking::InOrder;
+        assert!(!may_wait || self.next_to_lock(layout) == Some(lane), "A7: lane {lane} is out of turn");
+        let proposal = Proposal { attempt, shards, tagging };
+        let step = match self.locking {
+            Locking::AtOnce => ToParticipant::TryPropose(proposal),
+            Locking::InOrder => ToParticipant::Propose(proposal),
+        };
+        outbox.send_to_participant(lane, step);
     }
 
     /// Needs no record: only this head could have decided the attempt, and now it never will.

@@ -5,8 +5,8 @@
 //! 3. The log has a guarded tag above its `since`, or may have had: it is refused.
 //!
 //! Appends wait in order of arrival, so that a stream of guards cannot starve the writer that would
-//! fence them. They cannot deadlock, because each takes its tagged lanes in ascending order.
-//! See journal/93.
+//! fence them. They cannot deadlock, because an attempt waits in a lane only if it holds no tag in a higher one (A7).
+//! See [`Locking`], and journal/93 and 715.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -17,6 +17,16 @@ use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::state::{Attempt, TagLocks};
 use crate::timeouts::TAG_WAIT_TIMEOUT;
+
+/// How an attempt locks the tags of its participants. Either way its coordinator checks its own last, and may wait
+/// for them, since it does so only as the highest lane with tags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Locking {
+    /// All lanes are asked together, and none lets it wait. If one is busy, another attempt goes in order.
+    AtOnce,
+    /// One lane at a time, in ascending order, and each may let it wait. That takes a commit for each lane.
+    InOrder,
+}
 
 pub(crate) enum Verdict {
     Clear,

@@ -5,7 +5,7 @@ use std::collections::hash_map;
 use rustc_hash::FxHashMap;
 use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tag, Time};
 
-use super::guards::{TagQueue, Verdict, Waiter};
+use super::guards::{Locking, TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
@@ -46,19 +46,11 @@ impl Participant {
         step: ToParticipant,
     ) {
         let answer = match step {
-            ToParticipant::Propose(Proposal { attempt, shards, tagging }) => {
-                match (self.open.get(&(coordinator, attempt)), tagging) {
-                    (Some(open), _) => {
-                        ToCoordinator::Proposed { attempt, reservation: open.reservation.stamp }
-                    }
-                    (None, None) => self.reserve(ctx.now, builder, coordinator, attempt, shards),
-                    (None, Some(_)) if queue.contains(coordinator, attempt) => ToCoordinator::Alive,
-                    (None, Some(tagging)) => {
-                        let waiter =
-                            Waiter { coordinator, attempt, tagging, shards: Some(shards), since: ctx.now };
-                        return self.reserve_tagged(ctx, builder, queue, waiter);
-                    }
-                }
+            ToParticipant::Propose(proposal) => {
+                return self.handle_proposal(ctx, builder, queue, coordinator, proposal, Locking::InOrder);
+            }
+            ToParticipant::TryPropose(proposal) => {
+                return self.handle_proposal(ctx, builder, queue, coordinator, proposal, Locking::AtOnce);
             }
             // The coordinator will repeat it, and by then this lane will have asked for the epoch.
             ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > builder.clock.epoch() => return,
@@ -101,6 +93,27 @@ impl Participant {
         builder.send_on_commit(coordinator, &AtomicMessage::ToCoordinator(answer));
     }
 
+    fn handle_proposal(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        queue: &mut TagQueue,
+        coordinator: Lane,
+        Proposal { attempt, shards, tagging }: Proposal,
+        locking: Locking,
+    ) {
+        let answer = match (self.open.get(&(coordinator, attempt)), tagging) {
+            (Some(open), _) => ToCoordinator::Proposed { attempt, reservation: open.reservation.stamp },
+            (None, None) => self.reserve(ctx.now, builder, coordinator, attempt, shards),
+            (None, Some(_)) if queue.contains(coordinator, attempt) => ToCoordinator::Alive,
+            (None, Some(tagging)) => {
+                let waiter = Waiter { coordinator, attempt, tagging, shards: Some(shards), since: ctx.now };
+                return self.reserve_tagged(ctx, builder, queue, waiter, locking);
+            }
+        };
+        builder.send_on_commit(coordinator, &AtomicMessage::ToCoordinator(answer));
+    }
+
     fn reserve(
         &mut self,
         now: Time,
@@ -121,16 +134,18 @@ impl Participant {
         ToCoordinator::Proposed { attempt, reservation: stamp }
     }
 
-    /// Reserves a reservation and locks its tags, unless it must wait or a guard has failed.
+    /// Opens a reservation and locks its tags, unless one is busy or a guard has failed.
     pub fn reserve_tagged(
         &mut self,
         ctx: &NodeContext,
         builder: &mut RecordBuilder,
         queue: &mut TagQueue,
         waiter: Waiter,
+        locking: Locking,
     ) {
         let Waiter { coordinator, attempt, .. } = waiter;
         let answer = match queue.judge(ctx.now, builder, &waiter.tagging) {
+            Verdict::Blocked if locking == Locking::AtOnce => ToCoordinator::Busy { attempt },
             Verdict::Blocked => return queue.push(waiter),
             // This too waits for a commit, since the entry in the way may not be committed yet.
             Verdict::Refused(refusal) => ToCoordinator::GuardFailed { attempt, refusal },

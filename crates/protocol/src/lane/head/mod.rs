@@ -41,11 +41,11 @@ pub(crate) use self::topics::send_to_region;
 use self::wanted_clock::WantedClock;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::diagnostics::QueueSize;
-use crate::lane::atomic::{Coordinator, Outbox, Participant, TagQueue};
+use crate::lane::atomic::{Coordinator, Locking, Outbox, Participant, TagQueue};
 use crate::lane::log::{Log, OnCommit, PendingAppend, RecordBuilder, RegionAction, doubt_catalogue};
 use crate::messages::{
     Ack, AtomicMessage, AtomicMessages, ClockUpdate, ConnectionId, HeadMessage, LaneProgress, LogStatus,
-    Proposal, ToCoordinator, ToParticipant,
+    ToCoordinator, ToParticipant,
 };
 use crate::state::{Change, KeyClaim, Placement, WriterName};
 use crate::timeouts::{CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
@@ -73,7 +73,7 @@ pub(crate) struct Head {
     coordinator: Coordinator,
     participant: Participant,
     /// Those that the draft will take as it becomes a record. See [`Self::take_proposals`].
-    proposals: Vec<(Lane, Proposal)>,
+    proposals: Vec<(Lane, ToParticipant)>,
     tag_queue: TagQueue,
     outbox: Outbox,
     opening: Opening,
@@ -304,13 +304,13 @@ impl Head {
         for step in steps.iter() {
             match step {
                 // C11: the lane may have reported its final epoch. The coordinator gives up in time.
-                AtomicMessage::ToParticipant(ToParticipant::Propose(_))
-                    if RemoteRegions::is_home_retiring(ctx) => {}
+                AtomicMessage::ToParticipant(step)
+                    if step.proposal().is_some() && RemoteRegions::is_home_retiring(ctx) => {}
                 // A full disk answers at once, since it makes few records.
-                AtomicMessage::ToParticipant(ToParticipant::Propose(proposal))
-                    if !self.pipeline.is_disk_full(ctx) =>
+                AtomicMessage::ToParticipant(step)
+                    if step.proposal().is_some() && !self.pipeline.is_disk_full(ctx) =>
                 {
-                    self.proposals.push((from, proposal))
+                    self.proposals.push((from, step))
                 }
                 step => self.handle_atomic(ctx, from, step),
             }
@@ -325,7 +325,7 @@ impl Head {
     /// nor the decisions that were stamped meanwhile.
     fn take_proposals(&mut self, ctx: &mut NodeContext) {
         for (from, proposal) in std::mem::take(&mut self.proposals) {
-            self.handle_atomic(ctx, from, AtomicMessage::ToParticipant(ToParticipant::Propose(proposal)));
+            self.handle_atomic(ctx, from, AtomicMessage::ToParticipant(proposal));
         }
     }
 
@@ -334,7 +334,7 @@ impl Head {
         let Self { builder, outbox, coordinator, participant, tag_queue, pipeline, wait_queue, .. } = self;
         let is_refusable = matches!(
             step,
-            AtomicMessage::ToParticipant(ToParticipant::Propose(_))
+            AtomicMessage::ToParticipant(ToParticipant::Propose(_) | ToParticipant::TryPropose(_))
                 | AtomicMessage::ToCoordinator(ToCoordinator::Proposed { .. })
         );
         // The full member is about to be replaced, and the coordinator will propose again.
@@ -342,9 +342,10 @@ impl Head {
             return;
         }
         match step {
-            AtomicMessage::ToParticipant(ToParticipant::Propose(Proposal { attempt, .. }))
-                if pipeline.is_disk_full(ctx) =>
-            {
+            AtomicMessage::ToParticipant(
+                ToParticipant::Propose(proposal) | ToParticipant::TryPropose(proposal),
+            ) if pipeline.is_disk_full(ctx) => {
+                let attempt = proposal.attempt;
                 outbox.add(from, &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }))
             }
             AtomicMessage::ToParticipant(step) => {
@@ -380,7 +381,9 @@ impl Head {
                     waiter.coordinator,
                     &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }),
                 ),
-                (Some(_), false) => participant.reserve_tagged(ctx, builder, tag_queue, waiter),
+                (Some(_), false) => {
+                    participant.reserve_tagged(ctx, builder, tag_queue, waiter, Locking::InOrder)
+                }
                 (None, true) => coordinator.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull),
                 (None, false) => coordinator.resume(ctx, builder, outbox, tag_queue, attempt),
             }

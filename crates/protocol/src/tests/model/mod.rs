@@ -16,7 +16,7 @@ mod release;
 mod world;
 
 use rustc_hash::FxHashSet;
-use sennit_wire::Append;
+use sennit_wire::{Append, Body};
 
 use self::memo::fingerprint;
 use self::world::{Action, Model, World};
@@ -383,6 +383,20 @@ mod guards {
     fn rivals_with_different_coordinators_do_not_deadlock() {
         races(crossed_rivals());
     }
+
+    /// Lane 0 decides both, and asks both lanes at once. Each may win one lane, and find the other busy.
+    pub fn rivals_at_once() -> Vec<Append> {
+        let mut rivals = Vec::from_iter(rivals().into_iter().map(under_key));
+        if let Body::Atomic { key: Some(key), .. } = &mut rivals[1].body {
+            key.hash.1 += 1;
+        }
+        rivals
+    }
+
+    #[test]
+    fn rivals_that_ask_all_lanes_at_once_do_not_deadlock() {
+        races(rivals_at_once());
+    }
 }
 
 /// An operator excludes any one node, and what the command says that it assumes is true.
@@ -450,14 +464,14 @@ fn the_setting_would_lose_entries_if_it_excluded_two_nodes() {
 }
 
 mod large {
-    use super::guards::{A0, crossed_rivals, rivals, wide};
+    use super::guards::{A0, crossed_rivals, rivals, rivals_at_once, wide};
     use super::*;
 
     #[test]
     #[ignore = "takes minutes"]
     fn rivals_survive_any_two_faults() {
         let fence = vec![wide(1, &[], &[A0]), wide(2, &[A0], &[])];
-        for appends in [rivals(), crossed_rivals(), fence] {
+        for appends in [rivals(), crossed_rivals(), rivals_at_once(), fence] {
             check(Bounds { appends: appends.clone(), ..two_lanes(Faults::any(1)) });
             check(Bounds { appends, ..two_bare_lanes(Faults::any(2)) });
         }
