@@ -85,6 +85,9 @@ pub enum ToCoordinator {
     /// In place of a reservation, from a lane in which a `TryPropose` would have had to wait.
     #[wire(tag = 5)]
     Busy { attempt: Attempt },
+    /// As `Finished`, from a lane that has no such reservation, and may have lost it or the entry in an overrule.
+    #[wire(tag = 6)]
+    FinishedInDoubt { attempt: Attempt },
 }
 
 /// Messages for one lane, encoded as they were made. A message is ten times as large in memory, and thousands

@@ -57,6 +57,8 @@ struct Unfinished {
     decision: Decision,
     logged: LoggedAt,
     awaited: SmallVec<[Lane; 2]>,
+    /// What its callers will be told. An overrule that may have cost a participant the entry makes it "too old".
+    receipt: Receipt,
     reply_tos: SmallVec<[ReplyTo; 1]>,
     backoff: Backoff,
 }
@@ -72,6 +74,13 @@ impl Unfinished {
             .iter()
             .filter(|(lane, _)| self.awaited.contains(lane))
             .map(move |&(lane, reservation)| (lane, commit(reservation)))
+    }
+
+    /// A8: whether the decision's record has the entry. An overruled participant then learns if it has lost its copy.
+    fn is_shared_by(&self, layout: Layout, here: Lane) -> bool {
+        let Decision { entry, reservations } = &self.decision;
+        entry.shards.iter().any(|shard| layout.lane_at(*shard, entry.stamp) == here)
+            && reservations.iter().all(|(lane, _)| *lane != here)
     }
 
     /// Sends the outcomes again, if the decision is committed.
@@ -127,7 +136,8 @@ impl Coordinator {
         assert!(!self.unfinished.contains_key(&attempt), "A1: {attempt:?} was decided twice");
         let awaited = decision.reservations.iter().map(|(lane, _)| *lane).collect();
         let (reply_tos, backoff) = (SmallVec::new(), Backoff::new(now));
-        let unfinished = Box::new(Unfinished { decision, logged, awaited, reply_tos, backoff });
+        let receipt = Receipt::Stamped(decision.entry.stamp);
+        let unfinished = Box::new(Unfinished { decision, logged, awaited, receipt, reply_tos, backoff });
         unfinished.outcomes(attempt).for_each(|(lane, step)| builder.send_on_commit(lane, &step));
         self.unfinished.entry(attempt).insert_entry(unfinished).into_mut()
     }
@@ -252,6 +262,12 @@ impl Coordinator {
                 }
             },
             ToCoordinator::Finished { attempt } => self.handle_finished(ctx, builder, from, attempt),
+            ToCoordinator::FinishedInDoubt { attempt } => {
+                if let Some(it) = self.unfinished.get_mut(&attempt).filter(|it| it.awaited.contains(&from)) {
+                    it.receipt = Receipt::TooOld;
+                }
+                self.handle_finished(ctx, builder, from, attempt)
+            }
             ToCoordinator::Alive => {}
             ToCoordinator::Busy { attempt } => self.fall_back(ctx, builder, outbox, attempt),
             ToCoordinator::DiskFull { attempt } => {
@@ -423,6 +439,12 @@ impl Coordinator {
         assert!(was_under_way, "A1: an attempt at {:?} ended twice", pending.append.id);
     }
 
+    /// Whether a retry of the entry with this stamp can wait to hear from that lane itself if it has its copy.
+    pub fn will_hear_from(&self, layout: Layout, stamp: Stamp, lane: Lane) -> bool {
+        let unfinished = self.attempts_by_stamp.get(&stamp).and_then(|attempt| self.unfinished.get(attempt));
+        unfinished.is_some_and(|it| it.awaited.contains(&lane) && it.is_shared_by(layout, stamp.lane()))
+    }
+
     /// Answers a retry, though not before the entry is in all of its shards.
     pub fn answer_retry(
         &mut self,
@@ -458,17 +480,21 @@ impl Coordinator {
         attempt: Attempt,
     ) {
         let hash_map::Entry::Occupied(mut unfinished) = self.unfinished.entry(attempt) else { return };
+        let stamp = unfinished.get().decision.entry.stamp;
+        let was_overruled = builder.state.keys.overrules.get(&from).is_some_and(|it| stamp <= it.through);
+        if was_overruled && !unfinished.get().is_shared_by(ctx.setup.layout, builder.stream.lane) {
+            unfinished.get_mut().receipt = Receipt::TooOld;
+        }
         unfinished.get_mut().awaited.retain(|lane| *lane != from);
         if unfinished.get().awaited.is_empty() {
-            let Unfinished { decision: Decision { entry, reservations }, logged, reply_tos, .. } =
+            let Unfinished { decision: Decision { entry, reservations }, logged, receipt, reply_tos, .. } =
                 &*unfinished.remove();
             for reply_to in reply_tos {
-                let receipt = Receipt::Stamped(entry.stamp);
                 let parts = anchors(ctx, builder, reservations.iter().map(|(lane, _)| *lane));
                 // A new head's tip may be before the decision that it has inherited.
                 match builder.has_committed(ctx, *logged) {
-                    true => reply_to.respond_with_parts(ctx, receipt, parts),
-                    false => builder.on_commit(reply_to.on_commit_with_parts(receipt, parts)),
+                    true => reply_to.respond_with_parts(ctx, *receipt, parts),
+                    false => builder.on_commit(reply_to.on_commit_with_parts(*receipt, parts)),
                 }
             }
             self.bytes -= entry.data.len();

@@ -68,8 +68,12 @@ impl Participant {
                     );
                     let tags = Self::unlock(ctx, builder, queue, coordinator, attempt);
                     builder.write_tags(ctx, entry.stamp, tags);
+                    ToCoordinator::Finished { attempt }
+                } else if builder.state.lost_copies.as_ref().is_some_and(|it| entry.stamp <= it.through) {
+                    ToCoordinator::FinishedInDoubt { attempt }
+                } else {
+                    ToCoordinator::Finished { attempt }
                 }
-                ToCoordinator::Finished { attempt }
             }
             ToParticipant::Abort { attempt, reservation }
             | ToParticipant::AbortInDoubt { attempt, reservation } => {

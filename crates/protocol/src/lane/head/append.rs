@@ -167,6 +167,7 @@ impl Head {
                         let receipt = super::lost_keys::unless_lost(
                             ctx,
                             &mut self.builder,
+                            &self.coordinator,
                             shards,
                             &append.placing,
                             receipt,

@@ -9,6 +9,7 @@
 use sennit_wire::{Lane, Placing, Receipt, Shard};
 
 use crate::context::{NodeContext, RangeMap};
+use crate::lane::atomic::Coordinator;
 use crate::lane::log::RecordBuilder;
 use crate::state::{Change, Overrule};
 
@@ -40,6 +41,7 @@ pub(super) fn log_overrules(ctx: &NodeContext, builder: &mut RecordBuilder) {
 pub(super) fn unless_lost(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
+    coordinator: &Coordinator,
     shards: &[Shard],
     placing: &Placing,
     receipt: Receipt,
@@ -50,7 +52,9 @@ pub(super) fn unless_lost(
     let may_have_held = |lane: Lane| {
         placing.keys.is_some() || shards.iter().any(|shard| ctx.setup.layout.lane_at(*shard, stamp) == lane)
     };
-    let mut overrules = builder.state.keys.overrules.iter();
+    let overrules = builder.state.keys.overrules.iter();
+    let mut overrules =
+        overrules.filter(|(lane, _)| !coordinator.will_hear_from(ctx.setup.layout, stamp, **lane));
     if overrules.any(|(lane, it)| stamp <= it.through && may_have_held(*lane)) {
         Receipt::TooOld
     } else {
