@@ -89,7 +89,11 @@ impl Page {
         // This copies nothing unless the bytes are shared.
         let mut bytes = Vec::from(std::mem::take(&mut self.bytes));
         match place {
-            Ok(place) => bytes.as_chunks_mut().0[place] = row,
+            Ok(place) => {
+                bytes.as_chunks_mut().0[place] = row;
+                // Only a vector with no spare room becomes `Bytes` again without an allocation.
+                bytes.shrink_to_fit();
+            }
             Err(place) => drop(bytes.splice(place * ROW_BYTES..place * ROW_BYTES, row)),
         }
         // They may have been the last part in use of a large message.

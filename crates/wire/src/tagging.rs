@@ -4,6 +4,8 @@
 //! If an entry with the guard `(shard, tag, since)` gets the stamp `f`, then no other entry of the same
 //! origin with that tag on that shard has a stamp between `since` and `f`.
 
+use smallvec::SmallVec;
+
 use crate::{Lane, Layout, Refusal, Shard, Stamp, Wire};
 
 /// The most tags that one append may have, and the most guards. A name counts once for each shard.
@@ -22,6 +24,9 @@ impl Tag {
     pub const LEASE: u64 = u64::from_be_bytes(*b"\0\0\0lease");
 }
 
+/// An append mostly has one or two in a lane, and every replica decodes them, so those take no allocation.
+pub type Tags = SmallVec<[Tag; 2]>;
+
 /// It is measured by the head's monotonic clock.
 pub const GUARD_LEASE: std::time::Duration = std::time::Duration::from_secs(2);
 
@@ -35,8 +40,8 @@ pub struct Guard {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Tagging {
-    pub tags: Vec<Tag>,
-    pub guards: Vec<Guard>,
+    pub tags: Tags,
+    pub guards: SmallVec<[Guard; 2]>,
 }
 
 impl Tagging {
@@ -55,11 +60,11 @@ impl Tagging {
     }
 
     /// The part that concerns one lane, if any does.
-    pub fn in_lane(&self, layout: Layout, lane: Lane) -> Option<Box<Self>> {
+    pub fn in_lane(&self, layout: Layout, lane: Lane) -> Option<Self> {
         let is_here = |tag: &Tag| layout.lane_of(tag.shard) == lane;
-        let tags: Vec<_> = self.tags.iter().copied().filter(is_here).collect();
-        let guards: Vec<_> = self.guards.iter().copied().filter(|guard| is_here(&guard.tag)).collect();
-        (tags.len() + guards.len() > 0).then(|| Box::new(Self { tags, guards }))
+        let tags: Tags = self.tags.iter().copied().filter(is_here).collect();
+        let guards: SmallVec<_> = self.guards.iter().copied().filter(|guard| is_here(&guard.tag)).collect();
+        (tags.len() + guards.len() > 0).then_some(Self { tags, guards })
     }
 
     /// The highest `since` of any guard.

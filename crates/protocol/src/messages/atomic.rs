@@ -35,7 +35,7 @@ pub struct Proposal {
     pub attempt: Attempt,
     pub shards: Shards,
     /// The tags and guards on those shards.
-    pub tagging: Option<Box<Tagging>>,
+    pub tagging: Option<Tagging>,
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use sennit_wire::{Lane, Layout, Position, Shard, Stamp, TopicId, Wire};
 
 use super::SeenCommits;
@@ -13,7 +14,7 @@ const MAX_SHARDS: usize = 4096;
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct SharedEntries {
     /// Other lanes' shards.
-    shards: BTreeMap<Shard, Stamp>,
+    shards: FxHashMap<Shard, Stamp>,
     /// The other lanes that decided them.
     coordinators: BTreeMap<Lane, Stamp>,
     /// Any shard may have had one up to this stamp. None until a head that keeps this table has opened the lane.
@@ -80,8 +81,10 @@ impl SharedEntries {
     /// `clock` is that of the lane which remembers.
     pub fn with(&self, layout: Layout, lane: Lane, clock: Stamp) -> SharedWith {
         let shards = self.shards.iter().map(|(shard, stamp)| (*shard, *stamp));
+        let mut shards = Vec::from_iter(shards.filter(|(shard, _)| layout.has_held(lane, *shard)));
+        shards.sort_unstable();
         SharedWith {
-            shards: shards.filter(|(shard, _)| layout.has_held(lane, *shard)).collect(),
+            shards,
             decided: self.coordinators.get(&lane).copied().unwrap_or_default(),
             forgotten: self.forgotten.unwrap_or(clock),
             ..SharedWith::default()

@@ -4,10 +4,11 @@
 //! follower no lookup. Only the head builds a [`TagIndex`] over it.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::fmt;
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Guard, Lane, Refusal, Shard, ShardStamps, Stamp, Tag, Tagging, Wire};
+use sennit_wire::{Guard, Lane, Refusal, Shard, ShardStamps, Stamp, Tag, Tagging, Tags, Wire};
 
 use super::agreements::Attempt;
 use super::paged_queue::PagedQueue;
@@ -32,7 +33,7 @@ pub(crate) enum TagChange {
     Release(Lane, Attempt),
     /// The head gives the log's `capacity`, so that replicas consult no setting.
     #[wire(tag = 2)]
-    Write { tags: Vec<Tag>, stamp: Stamp, capacity: u32 },
+    Write { tags: Tags, stamp: Stamp, capacity: u32 },
     /// These shards may have lost an entry with any tag, and have a gap with this stamp.
     #[wire(tag = 3, since = 8)]
     Forget { shards: Vec<Shard>, stamp: Stamp },
@@ -90,13 +91,16 @@ impl TagLog {
 pub(crate) struct TagIndex {
     /// Each recent tag's highest stamp.
     newest: SeededMap<Tag, Stamp>,
+    /// No shard's evicted stamp is above this. Most guards are, and so need not look theirs up.
+    newest_evicted: Stamp,
     /// Those of the open reservations.
     pub locks: TagLocks,
 }
 
 impl TagIndex {
     pub fn of(log: &TagLog) -> Self {
-        let mut index = Self::default();
+        let mut index =
+            Self { newest_evicted: log.evicted.highest_before(Shard(u64::MAX)), ..Self::default() };
         index.newest.reserve(log.recent.len());
         log.recent.iter().for_each(|(tag, stamp)| index.raise(tag, stamp));
         log.reserved.values().for_each(|tagging| index.locks.add(tagging));
@@ -107,14 +111,17 @@ impl TagIndex {
     pub fn follow(&mut self, log: &TagLog, change: &TagChange) {
         match change {
             TagChange::Reserve(.., tagging) => self.locks.add(tagging),
-            TagChange::Forget { .. } => {}
+            TagChange::Forget { stamp, .. } => self.newest_evicted = self.newest_evicted.max(*stamp),
             TagChange::Release(coordinator, attempt) => {
                 self.locks.remove(&log.reserved[&(*coordinator, *attempt)])
             }
             TagChange::Write { tags, stamp, capacity } => {
                 for (tag, evicted) in log.recent.iter().take(log.excess(tags, *capacity)) {
-                    if self.newest.get(&tag) == Some(&evicted) {
-                        self.newest.remove(&tag);
+                    self.newest_evicted = self.newest_evicted.max(evicted);
+                    if let Entry::Occupied(newest) = self.newest.entry(tag)
+                        && *newest.get() == evicted
+                    {
+                        newest.remove();
                     }
                 }
                 tags.iter().for_each(|tag| self.raise(*tag, *stamp));
@@ -137,7 +144,8 @@ impl TagIndex {
             return Err(Refusal::Conflict(stamp));
         }
         // A tag that is in the index may have been evicted too, under a higher stamp that was logged earlier.
-        let evicted = guards.iter().filter_map(|it| above(log.evicted.get(it.tag.shard), it)).max();
+        let old = guards.iter().filter(|guard| guard.since < self.newest_evicted);
+        let evicted = old.filter_map(|it| above(log.evicted.get(it.tag.shard), it)).max();
         if let Some(stamp) = evicted {
             reached!("a guard was older than the lane's memory of tags");
             return Err(Refusal::StaleGuard(stamp));
@@ -156,29 +164,39 @@ impl fmt::Debug for TagIndex {
 /// A lock table for appends that have no stamp yet. Writers of a tag share it, and so do its guards, but
 /// the two exclude each other, since nobody can say which will get the lower stamp.
 #[derive(Default)]
-pub(crate) struct TagLocks {
-    writers: SeededMap<Tag, u32>,
-    guards: SeededMap<Tag, u32>,
+pub(crate) struct TagLocks(SeededMap<Tag, Holders>);
+
+#[derive(Clone, Copy, Default)]
+struct Holders {
+    writers: u32,
+    guards: u32,
 }
 
 impl TagLocks {
     pub fn blocks(&self, tagging: &Tagging) -> bool {
-        let rule_1 = tagging.guards.iter().any(|guard| self.writers.contains_key(&guard.tag));
-        let rule_2 = tagging.tags.iter().any(|tag| self.guards.contains_key(tag));
+        let holders = |tag| self.0.get(tag).copied().unwrap_or_default();
+        let rule_1 = tagging.guards.iter().any(|guard| holders(&guard.tag).writers > 0);
+        let rule_2 = tagging.tags.iter().any(|tag| holders(tag).guards > 0);
         rule_1 || rule_2
     }
 
     pub fn add(&mut self, tagging: &Tagging) {
-        tagging.tags.iter().for_each(|tag| *self.writers.entry(*tag).or_default() += 1);
-        tagging.guards.iter().for_each(|guard| *self.guards.entry(guard.tag).or_default() += 1);
+        tagging.tags.iter().for_each(|tag| self.0.entry(*tag).or_default().writers += 1);
+        tagging.guards.iter().for_each(|guard| self.0.entry(guard.tag).or_default().guards += 1);
     }
 
     fn remove(&mut self, tagging: &Tagging) {
-        let unlock = |holders: &mut SeededMap<Tag, u32>, tag: Tag| {
-            let count = holders.remove(&tag).expect("a lock is released only by its holder");
-            holders.extend((count > 1).then_some((tag, count - 1)));
-        };
-        tagging.tags.iter().for_each(|tag| unlock(&mut self.writers, *tag));
-        tagging.guards.iter().for_each(|guard| unlock(&mut self.guards, guard.tag));
+        tagging.tags.iter().for_each(|tag| self.unlock(*tag, |holders| &mut holders.writers));
+        tagging.guards.iter().for_each(|guard| self.unlock(guard.tag, |holders| &mut holders.guards));
+    }
+
+    fn unlock(&mut self, tag: Tag, kind: impl FnOnce(&mut Holders) -> &mut u32) {
+        const HELD: &str = "a lock is released only by its holder";
+        let Entry::Occupied(mut holders) = self.0.entry(tag) else { panic!("{HELD}") };
+        let count = kind(holders.get_mut());
+        *count = count.checked_sub(1).expect(HELD);
+        if matches!(holders.get(), Holders { writers: 0, guards: 0 }) {
+            holders.remove();
+        }
     }
 }

@@ -136,7 +136,8 @@ fn numbers_that_rise_evenly_take_no_room() {
 fn a_full_queue_of_tags_is_little_work() {
     let (mut filler, capacity) = (Filler::new(), Tuning::default().remembered_tags);
     for _ in 0..capacity + 1000 {
-        let (tags, stamp) = (vec![Tag { shard: Shard(0), hash: filler.random.u64(..) }], filler.stamp());
+        let (tags, stamp) =
+            (smallvec::smallvec![Tag { shard: Shard(0), hash: filler.random.u64(..) }], filler.stamp());
         filler.apply(Change::Tags(TagChange::Write { tags, stamp, capacity }));
     }
     assert_is_little_work(&filler.state);

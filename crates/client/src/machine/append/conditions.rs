@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use sennit_wire::{
     Anchor, Bookmark, ClusterId, Guard, KeyHashes, Origin, PlacedKey, Shard, ShardSet, SignedCommit, Stamp,
-    Tag, Tagging, TopicId, has_shard,
+    Tag, Tagging, Tags, TopicId, has_shard,
 };
 
 use super::{Destination, key};
@@ -393,7 +393,7 @@ impl Conditions {
         here: Origin,
         shards: &[Shard],
     ) -> Result<Tagging, BadConditions> {
-        let mut tagging = Tagging { tags: spread(&self.tags, shards)?, guards: Vec::new() };
+        let mut tagging = Tagging { tags: spread(&self.tags, shards)?, ..Tagging::default() };
         let Some(bookmark) = &self.bookmark else {
             return if self.guards.is_empty() { Ok(tagging) } else { Err(BadConditions::NoBookmark) };
         };
@@ -402,7 +402,8 @@ impl Conditions {
         } else if self.tags.is_empty() && self.guards.is_empty() {
             return Err(BadConditions::NothingToGuard);
         }
-        let mut guarded = [tagging.tags.clone(), spread(&self.guards, shards)?].concat();
+        let mut guarded = tagging.tags.clone();
+        guarded.extend(spread(&self.guards, shards)?);
         if !shards.iter().any(|shard| has_shard(&bookmark.shards, *shard)) {
             return Err(BadConditions::NoSharedShard);
         }
@@ -420,8 +421,8 @@ impl Conditions {
 }
 
 /// Puts each name on its own shard, or else on all of `shards`.
-fn spread(names: &[(Option<Shard>, TagName)], shards: &[Shard]) -> Result<Vec<Tag>, BadConditions> {
-    let mut tags = Vec::new();
+fn spread(names: &[(Option<Shard>, TagName)], shards: &[Shard]) -> Result<Tags, BadConditions> {
+    let mut tags = Tags::new();
     for (shard, name) in names {
         let hash = name.ok_or(BadConditions::EmptyTag)?.tag;
         let shards = shard.as_ref().map_or(shards, std::slice::from_ref);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use sennit_wire::{
-    Anchor, AppendId, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time,
+    Anchor, AppendId, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Tags, Time,
 };
 use smallvec::SmallVec;
 
@@ -363,13 +363,13 @@ impl Coordinator {
         let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
         let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
         let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.setup.layout, here)) {
-            None => (Ok(()), Vec::new()),
+            None => (Ok(()), Tags::new()),
             Some(tagging) => match queue.judge(ctx.now, builder, &tagging) {
                 Verdict::Clear => {
                     assert!(!builder.tag_locks().blocks(&tagging), "A6: {attempt:?} passed a locked tag");
                     (Ok(()), tagging.tags)
                 }
-                Verdict::Refused(refusal) => (Err(refusal), Vec::new()),
+                Verdict::Refused(refusal) => (Err(refusal), Tags::new()),
                 Verdict::Blocked => {
                     queue.push(Waiter { coordinator: here, attempt, tagging, shards: None, since: ctx.now });
                     self.undecided.insert(attempt, undecided);

@@ -39,7 +39,7 @@ pub(crate) enum Verdict {
 pub(crate) struct Waiter {
     pub coordinator: Lane,
     pub attempt: Attempt,
-    pub tagging: Box<Tagging>,
+    pub tagging: Tagging,
     /// The shards that it is to reserve. None if this lane is to decide it.
     pub shards: Option<Shards>,
     pub since: Time,

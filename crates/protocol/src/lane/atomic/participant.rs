@@ -3,7 +3,7 @@
 use std::collections::hash_map;
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tag, Time};
+use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tags, Time};
 
 use super::guards::{Locking, TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
@@ -154,7 +154,7 @@ impl Participant {
             // This too waits for a commit, since the entry in the way may not be committed yet.
             Verdict::Refused(refusal) => ToCoordinator::GuardFailed { attempt, refusal },
             Verdict::Clear => {
-                builder.change(ctx, Change::Tags(TagChange::Reserve(coordinator, attempt, *waiter.tagging)));
+                builder.change(ctx, Change::Tags(TagChange::Reserve(coordinator, attempt, waiter.tagging)));
                 self.reserve(
                     ctx.now,
                     builder,
@@ -174,8 +174,8 @@ impl Participant {
         queue: &mut TagQueue,
         coordinator: Lane,
         attempt: Attempt,
-    ) -> Vec<Tag> {
-        let Some(tagging) = builder.state.tags.reserved(coordinator, attempt) else { return Vec::new() };
+    ) -> Tags {
+        let Some(tagging) = builder.state.tags.reserved(coordinator, attempt) else { return Tags::new() };
         let tags = tagging.tags.clone();
         builder.change(ctx, Change::Tags(TagChange::Release(coordinator, attempt)));
         queue.wake();
