@@ -4,6 +4,9 @@
 //! closed: they stay encoded, sorted, in immutable pages of a few KiB. A clone, a checkpoint and a catch-up share those
 //! pages and never look inside. To open or close a row replaces one page. See journal/200.
 //!
+//! That costs far more than an append, so a table whose closed rows are wanted again keeps more of them open. A
+//! checkpoint encodes every open row, which is why there is a limit, and why the extra room fades. See journal/717.
+//!
 //! ```text
 //! table   rows  open: (key  row)…  closed: (first key  page)…
 //! page    (key  weight  length  row)…
@@ -26,8 +29,14 @@ const PAGE_BYTES: usize = 3 << 10;
 /// What an open row weighs besides its items.
 const ROW_WEIGHT: usize = 16;
 
-/// What a table's open rows may weigh before some are closed: 4,096 small ones.
+/// What a table's open rows may weigh before some are closed, unless they are busy: 4,096 small ones.
 pub const MAX_OPEN_WEIGHT: usize = 1 << 16;
+
+/// A larger row than this gets no extra room. It has [`Row::CLOSING_RATE`].
+const MAX_BUSY_ROW_WEIGHT: usize = 4 * ROW_WEIGHT;
+
+/// The extra room loses one unit of weight in so many uses. It is steady when about one use in 300 opens a row.
+const FADING_USES: usize = 16;
 
 /// Only a checksum stands between a page and its reader, as with a record's changes.
 pub const SOUND: &str = "a replica writes only valid pages";
@@ -35,6 +44,9 @@ pub const SOUND: &str = "a replica writes only valid pages";
 pub trait Row: Wire + Clone {
     /// About how much weight each call of [`PagedMap::close_beyond`] may close, on average.
     const CLOSING_RATE: usize = usize::MAX;
+
+    /// Busy rows may weigh so many times the usual limit. They then encode to under 1 MiB.
+    const BUSY_FACTOR: usize = 4;
 
     /// How many items it takes to encode or clone it.
     fn weight(&self) -> usize;
@@ -49,6 +61,8 @@ pub struct PagedMap<K, V> {
     open_weight: usize,
     /// The weight that has been closed ahead of [`Row::CLOSING_RATE`].
     closing_debt: usize,
+    /// The extra room that rows have earned by being opened again, in [`FADING_USES`]ths of a unit of weight.
+    busy_credit: usize,
     /// By their first keys. None is empty.
     pages: BTreeMap<K, Bytes>,
 }
@@ -73,7 +87,7 @@ impl<V> Deref for Found<'_, V> {
 impl<K, V> Default for PagedMap<K, V> {
     fn default() -> Self {
         let (open, order, pages) = Default::default();
-        Self { len: 0, open, order, open_weight: 0, closing_debt: 0, pages }
+        Self { len: 0, open, order, open_weight: 0, closing_debt: 0, busy_credit: 0, pages }
     }
 }
 
@@ -107,8 +121,11 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         self.open_weight += row.weight();
     }
 
-    /// Closes rows until the open ones weigh no more than this, or only one is left, or it must wait for later calls.
-    pub fn close_beyond(&mut self, weight: usize) {
+    /// Closes rows until the open ones weigh no more than `usual` and the extra room of busy rows, or only one is left,
+    /// or it must wait for later calls.
+    pub fn close_beyond(&mut self, usual: usize) {
+        self.busy_credit = self.busy_credit.saturating_sub(1).min(usual * (V::BUSY_FACTOR - 1) * FADING_USES);
+        let weight = usual + self.busy_credit / FADING_USES;
         self.closing_debt = self.closing_debt.saturating_sub(V::CLOSING_RATE);
         while self.open_weight > weight && self.order.len() > 1 && self.closing_debt < V::CLOSING_RATE {
             let key = self.order.pop_front().expect("there are several");
@@ -192,6 +209,9 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         let (first, page, row) = self.find_closed(key)?;
         let page = page.clone();
         self.replace_page(first, &[&page[..row.whole.start], &page[row.whole.end..]]);
+        if row.weight <= MAX_BUSY_ROW_WEIGHT {
+            self.busy_credit += (ROW_WEIGHT + row.weight) * FADING_USES;
+        }
         Some(row.decode(&page))
     }
 
@@ -278,11 +298,14 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Paged for PagedMap<K, V> {
     fn decode_pages(input: &mut Decoder) -> Result<Self, Malformed> {
         let len = input.take(take_number)?;
         let open = Vec::<(K, V)>::decode(input)?;
+        let open_weight: usize = open.iter().map(|(_, row)| ROW_WEIGHT + row.weight()).sum();
         Ok(Self {
             len,
             order: open.iter().map(|(key, _)| *key).collect(),
-            open_weight: open.iter().map(|(_, row)| ROW_WEIGHT + row.weight()).sum(),
+            open_weight,
             closing_debt: 0,
+            // Or else the first change would close all the busy rows at once.
+            busy_credit: open_weight.saturating_sub(MAX_OPEN_WEIGHT) * FADING_USES,
             open: open.into_iter().collect(),
             pages: Wire::decode(input)?,
         })
@@ -397,6 +420,29 @@ mod tests {
         fn weight(&self) -> usize {
             self.len()
         }
+    }
+
+    /// Uses so many keys at random, and returns how many of the uses opened a row.
+    fn use_keys(table: &mut PagedMap<u64, Vec<u64>>, keys: u64, uses: usize) -> usize {
+        let mut random = fastrand::Rng::with_seed(keys);
+        let mut opened = 0;
+        for key in (0..uses).map(|_| random.u64(..keys)) {
+            opened += usize::from(!table.open.contains_key(&key));
+            table.update(key, Some(Vec::new()), |_| {});
+            table.close_beyond(MAX_OPEN_WEIGHT);
+        }
+        opened
+    }
+
+    #[test]
+    fn busy_rows_stay_open_through_a_checkpoint_and_until_they_are_idle() {
+        let mut table = PagedMap::default();
+        use_keys(&mut table, 10_000, 100_000);
+        let mut table = Wire::from_versioned_bytes(table.to_versioned_bytes(PAGED_SINCE)).unwrap();
+        let opened = use_keys(&mut table, 10_000, 100_000);
+        assert!(opened < 1000, "{opened} of 100,000 uses had to open a row");
+        use_keys(&mut table, 100, 2_000_000);
+        assert!(table.open_weight <= MAX_OPEN_WEIGHT + 100 * ROW_WEIGHT, "{}", table.open_weight);
     }
 
     #[test]

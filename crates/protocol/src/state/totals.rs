@@ -31,6 +31,9 @@ impl ShardTotal {
 }
 
 impl Row for ShardTotal {
+    /// These rows are short, and no two lanes have the same shard.
+    const BUSY_FACTOR: usize = 10;
+
     fn weight(&self) -> usize {
         0
     }

@@ -111,6 +111,16 @@ fn a_full_table_of_writers_is_little_work() {
 }
 
 #[test]
+fn a_table_of_more_busy_writers_than_can_stay_open_is_little_work() {
+    let mut filler = Filler::new();
+    let keys = Vec::from_iter((0..30_000).map(|_| filler.random.u64(..)));
+    for serial in 0..3 {
+        keys.iter().for_each(|&key| filler.append(WriterId { key, incarnation: 0 }, serial, serial, 0));
+    }
+    assert_is_little_work(&filler.state);
+}
+
+#[test]
 fn a_full_table_of_receipts_is_little_work() {
     assert_is_little_work(&Filler::new().writers(319, WRITER_WINDOW).state);
     assert_is_little_work(&Filler::new().writers(81_000, 16).state);
