@@ -1,6 +1,6 @@
 # Conditional appends lock their lanes in order, and lanes remember tags in a queue
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/lane/atomic/guards.rs`, `crates/protocol/src/state/tags.rs`,
+2027-01-01. Status: adopted, and since [715](715-guards-lock-all-lanes-at-once.md) the order is only for an append that finds a tag busy. Code: `crates/protocol/src/lane/atomic/guards.rs`, `crates/protocol/src/state/tags.rs`,
 `crates/client/src/machine/append/conditions.rs`. Repeat with `cargo test -p sennit-protocol -- conditional guards`, and
 `sennit bench` on `testing/workloads/targets/conditional.toml` and `conditional-one-tag.toml`.
 

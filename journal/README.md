@@ -41,6 +41,9 @@ Older entries use earlier words:
 | 02 | [Epoch numbers are Lamport clocks, and stamps name their origin](02-one-order-without-lists.md) | In use |
 | 03 | [A reservation has no payload, and deduplication is by client](03-payload-in-the-outcome.md) | In use |
 | 94 | [Atomic agreement is batched by record, and followers do not decode it](94-agreement-is-batched-by-record.md) | In use |
+| 715 | [A conditional append asks all of its lanes at once, and goes in order only if a tag is busy](715-guards-lock-all-lanes-at-once.md) | In use |
+| 716 | [A guarded agreement allocates little, and still costs more than half of what it did](716-a-guarded-agreement-allocates-little.md) | In use |
+| 717 | [A table keeps its busy rows open](717-busy-rows-stay-open.md) | In use |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) | In use |
 | 72 | [Idempotency keys live in one lane each, in immutable runs beside its state](72-keys-in-immutable-runs.md) | In use |
 | 200 | [A lane's large tables stay encoded, in immutable pages](200-a-lanes-tables-are-paged.md) | In use |
