@@ -65,7 +65,12 @@ impl Script {
     }
 
     fn answer(&mut self, append: &Append, receipt: Receipt) {
+        self.answer_late(append, receipt, 0);
+    }
+
+    fn answer_late(&mut self, append: &Append, receipt: Receipt, lag_ms: u16) {
         self.hear(Response::Receipt {
+            lag_ms,
             timing: None,
             parts: Vec::new(),
             signature: None,
@@ -177,7 +182,63 @@ fn a_retry_is_the_same_append_and_goes_in_order() {
     script.client.handle_connected(script.now, NodeId(1));
     assert_eq!(script.sent(0), sent, "on a new connection");
     script.client.handle_response(script.now, NodeId(1), Response::Retry { lane: Lane(0) });
-    assert_eq!(script.sent(20), sent, "when asked");
+    assert_eq!(script.sent(20), sent[..1], "the oldest, when asked");
+    script.answer(&sent[0], Receipt::Stamped(stamp(10)));
+    assert_eq!(script.sent(0), [Append { confirmed: 1, ..sent[1].clone() }], "the rest, once it is answered");
+}
+
+#[test]
+fn a_head_that_turns_everything_away_gets_one_append_at_a_time() {
+    for send in [|it: &mut Script| it.send(0).1, Script::send_atomic] {
+        let mut script = Script::new(Tuning { batches_in_flight: 8, ..eager() });
+        let mut sent = Vec::from_iter((0..5).map(|_| send(&mut script)));
+        let mut resent = Vec::new();
+        for _ in 0..1000 {
+            sent.iter().for_each(|it| script.hear(Response::Retry { lane: it.lane }));
+            sent = script.sent(1);
+            resent.extend(serials(&sent));
+        }
+        assert!(resent.len() > 5 && resent.iter().all(|it| *it == (0, 0)), "{resent:?}");
+    }
+}
+
+#[test]
+fn an_atomic_append_that_is_stuck_does_not_hold_up_those_that_were_turned_away() {
+    let mut script = Script::new(eager());
+    let [stuck, turned_away] = [script.send_atomic(), script.send_atomic()];
+    script.hear(Response::Retry { lane: turned_away.lane });
+    assert_eq!(script.sent(5), [stuck]);
+    assert!(script.sent(25).contains(&turned_away));
+}
+
+#[test]
+fn a_batch_grows_behind_another_only_while_the_node_lags() {
+    for (lag_ms, batches) in [(0, 5), (20, 1)] {
+        let mut script = Script::new(Tuning { batches_in_flight: 8, ..eager() });
+        let (_, first) = script.send(0);
+        script.sent(300);
+        script.answer_late(&first, Receipt::Stamped(stamp(10)), lag_ms);
+        let sent = Vec::from_iter((0..5).flat_map(|_| (script.submit(0), script.sent(10)).1));
+        assert_eq!(sent.len(), batches);
+        script.answer_late(&sent[0], Receipt::Stamped(stamp(11)), lag_ms);
+        assert_eq!(script.sent(0).len(), usize::from(lag_ms > 0), "the four that waited go together");
+    }
+}
+
+#[test]
+fn a_node_that_is_far_behind_gets_one_atomic_append_at_a_time_until_it_catches_up() {
+    let mut script = Script::new(eager());
+    let mut round_trip = |lag_ms| {
+        for _ in 0..20 {
+            script.client.submit_atomic(script.now, &script.session, &[Shard(0), Shard(2)], b"data").unwrap();
+        }
+        let sent = script.sent(1);
+        sent.iter().for_each(|it| script.answer_late(it, Receipt::Stamped(stamp(10)), lag_ms));
+        sent.len()
+    };
+    assert_eq!([round_trip(20), round_trip(20)], [20, 20]);
+    assert_eq!((0..12).map(|_| round_trip(200)).min(), Some(1));
+    assert!((0..15).map(|_| round_trip(0)).max() > Some(20));
 }
 
 #[test]

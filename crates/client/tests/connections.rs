@@ -64,6 +64,7 @@ impl Peer {
             timing: None,
             parts: Vec::new(),
             signature: None,
+            lag_ms: 0,
             lane: append.lane,
             id: append.id,
             receipt: Receipt::Stamped(stamp),

@@ -17,6 +17,9 @@ pub const MAX_BATCH_ENTRIES: usize = 1 << 16;
 /// A batch of several entries stays within this size. A larger entry travels alone.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 
+/// A request costs the nodes about as much as this many bytes of batched entries, however little it carries.
+const BATCH_COST_BYTES: usize = 2 << 10;
+
 /// An atomic append costs the nodes about as much as this many bytes of batched entries. Flow control adds it to the
 /// append's size, so that under overload both kinds slow alike.
 const ATOMIC_COST_BYTES: usize = 8 << 10;
@@ -57,7 +60,7 @@ impl Sequence {
     /// What so many appends, of so many bytes in all, count for in flow control.
     pub fn cost(self, appends: usize, bytes: usize) -> usize {
         match self {
-            Self::Batches => bytes,
+            Self::Batches => bytes + appends * BATCH_COST_BYTES,
             Self::Atomics => bytes + appends * ATOMIC_COST_BYTES,
         }
     }

@@ -196,9 +196,11 @@ pub enum Response {
         parts: Vec<Anchor>,
         /// With the lane and the position, it makes a [`SignedCommit`].
         signature: Option<u64>,
+        /// How long requests are waiting for the node's CPU, or zero if it is keeping up. No wait for a disk or a peer counts.
+        lag_ms: u16,
     },
     /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
-    /// Send again what is outstanding on the lane, after new routes or a short wait.
+    /// Send again what is outstanding on the lane: all of it after new routes, or else the oldest after a short wait.
     Retry {
         lane: Lane,
     },

@@ -39,6 +39,8 @@ pub struct Cadence {
     next: Time,
     /// The anchor began as a guess at this time, so batches from before it were not planned.
     began: Time,
+    /// The node's last receipt said that it is short of CPU, so each lane is sent one batch at a time.
+    pub is_lagging: bool,
 }
 
 impl Cadence {

@@ -190,7 +190,7 @@ impl ClientCore {
             _ if view.reach(from) == Reach::Recreated => {}
             Response::Challenge(number) => view.outbox.push_back((from, Request::Echo(number))),
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
-            Response::Receipt { lane, id, receipt, position, timing, parts, signature } => {
+            Response::Receipt { lane, id, receipt, position, timing, parts, signature, lag_ms } => {
                 view.signed_commits.see(Anchor { lane, position }, signature);
                 // Such an append got no further than the node's door.
                 if receipt == Receipt::Refused(Refusal::Forbidden) {
@@ -200,6 +200,11 @@ impl ClientCore {
                     && let Some(sent) = self.appends.sent_at(lane, id)
                 {
                     view.cadences.entry(from).or_default().record(now, sent, timing);
+                }
+                let lag = Duration::from_millis(lag_ms.into());
+                view.cadences.entry(from).or_default().is_lagging = !lag.is_zero();
+                if !lag.is_zero() {
+                    self.appends.handle_lag(lane, id, lag);
                 }
                 self.appends.complete(now, Anchor { lane, position }, signature, id, receipt, view);
                 if let Receipt::Stamped(stamp) = receipt {

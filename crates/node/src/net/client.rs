@@ -434,7 +434,9 @@ impl Clients {
             principal: Permissions(&client.authorization).principal_for(&request),
             request,
         };
-        self.worker.batch.borrow_mut().inputs.push(input);
+        let mut batch = self.worker.batch.borrow_mut();
+        batch.began.get_or_insert_with(std::time::Instant::now);
+        batch.inputs.push(input);
         Ok(())
     }
 

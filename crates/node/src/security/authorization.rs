@@ -42,6 +42,7 @@ impl Permissions<'_> {
                     timing: None,
                     parts: Vec::new(),
                     signature: None,
+                    lag_ms: 0,
                 }),
             Request::Read(read) => {
                 (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))

@@ -42,6 +42,8 @@ pub enum Delivery {
 #[derive(Default)]
 pub struct InputBatch {
     pub inputs: Vec<Input>,
+    /// When its first request was read. On a busy thread, that is long before the engine is given it.
+    pub began: Option<Instant>,
     permits: Vec<OwnedSemaphorePermit>,
     permitted_bytes: usize,
 }

@@ -330,8 +330,9 @@ impl NodeContext {
         }
     }
 
-    pub fn respond(&mut self, to: ConnectionId, response: Response) {
-        if matches!(response, Response::Receipt { .. }) {
+    pub fn respond(&mut self, to: ConnectionId, mut response: Response) {
+        if let Response::Receipt { lag_ms, .. } = &mut response {
+            *lag_ms = self.flow.scheduler.input_lag.millis();
             self.flow.interval.record_receipt(to);
         }
         self.outputs.push_back(Output::Response { to, response });

@@ -11,6 +11,7 @@
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
 
 mod copy_window;
+mod input_lag;
 mod interval;
 mod pacer;
 mod shared_sync;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 use sennit_wire::{NodeId, Time};
 
 use self::copy_window::CopyWindow;
+use self::input_lag::InputLag;
 pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
@@ -58,6 +60,7 @@ pub(crate) struct Scheduler {
     catch_up_bytes: u64,
     catching_up_until: Time,
     pub copy_window: CopyWindow,
+    pub input_lag: InputLag,
     shares: [Share; 4],
     /// When the first bucket that refused someone in this round will have tokens again.
     wake_at: Option<Time>,

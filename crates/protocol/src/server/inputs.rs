@@ -1,9 +1,11 @@
 //! Handing each input to the part of the server that it is for.
 
+use std::time::Duration;
+
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
     AdminCommand, Append, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
-    Response, Routes, Stamp, Stream,
+    Response, Routes, Stamp, Stream, Time,
 };
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
@@ -73,6 +75,11 @@ impl Server {
             Input::Leave => {}
         }
         self.follow_splits();
+    }
+
+    /// To be called before a round's requests are handled, with how long the oldest has waited for that.
+    pub fn record_request_wait(&mut self, now: Time, waited: Duration) {
+        self.ctx.flow.scheduler.input_lag.record(now, waited, self.ctx.setup.tuning.round);
     }
 
     /// For a message of another node's, whichever way it has come.

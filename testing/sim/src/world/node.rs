@@ -69,6 +69,8 @@ pub struct Process {
     pub inbox: Vec<Input>,
     /// One of those is urgent enough to need a round.
     is_woken: bool,
+    /// When the first request among them came.
+    requested_at: Option<Time>,
     pub jobs: Vec<(u64, Job)>,
     /// Jobs that have run, but whose bytes the disk is still moving.
     pub transfers: Vec<(u64, Done)>,
@@ -160,6 +162,7 @@ impl World {
                 .expect("whatever passes its checksum decodes"),
             inbox: Vec::new(),
             is_woken: false,
+            requested_at: None,
             jobs: Vec::new(),
             transfers: Vec::new(),
             bucket_jobs: Vec::new(),
@@ -272,6 +275,9 @@ impl World {
         // A receipt says how early its request was, and a server knows only when it was handed that.
         let is_urgent =
             input.urgency() >= process.server.wakes_for() || matches!(input, Input::Request { .. });
+        if matches!(input, Input::Request { .. }) {
+            process.requested_at.get_or_insert(self.now);
+        }
         process.inbox.push(input);
         if is_urgent && !process.is_woken {
             process.is_woken = true;
@@ -286,9 +292,12 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let node = &mut self.nodes[usize::from(id.0)];
         let now = node.clocks(self.now);
-        let Process { server, inbox, is_woken, .. } =
+        let Process { server, inbox, is_woken, requested_at, .. } =
             node.process.as_mut().expect("only a process sets an alarm");
         *is_woken = false;
+        if let Some(requested_at) = requested_at.take() {
+            server.record_request_wait(now.time, self.now - requested_at);
+        }
         transcript::take_new_marks();
         trace!("n{id} runs");
         let (cpu, mut events) = (self.shape.limits.cpu, inbox.len() as u32);

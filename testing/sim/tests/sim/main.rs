@@ -53,6 +53,7 @@ mod old_seeds;
 mod oldest;
 mod open_bugs;
 mod operations;
+mod overload;
 mod overrule;
 mod overruled_keys;
 mod overruled_lanes;

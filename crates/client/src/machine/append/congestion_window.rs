@@ -1,7 +1,7 @@
 //! How much a window may have in flight. As in TCP, it falls by a share when the head says that it is
-//! crowded, and creeps up otherwise.
+//! crowded or far behind, and creeps up otherwise.
 //!
-//! It counts [cost](sennit_wire::Sequence::cost), which for batches is their size.
+//! It counts [cost](sennit_wire::Sequence::cost), so it also binds small requests, and it can fall to one of them.
 //!
 //! So a head's queue stays short however many clients press it, and those that send most give way
 //! first. A head must drop what it has no room for, and the repeats would crowd out the work.
@@ -9,7 +9,7 @@
 //! It is also no more than was lately acknowledged, as in RFC 7661. A window that was never used says nothing of what the
 //! path can take, and a burst through it would queue for seconds in front of the head's replication.
 //!
-//! See journal/62.
+//! See journal/62 and 720.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use sennit_wire::{RateWindow, Time};
 /// Enough for one client to keep a lane busy, even if commits take 50 ms.
 const MAX_BYTES: usize = 12 << 20;
 
-/// The lowest limit, and the least by which it grows in a round trip.
+/// The least by which the limit grows in a round trip. A batch may be this large, however low the limit is.
 const STEP_BYTES: usize = 16 << 10;
 
 /// What may be in flight is what was acknowledged in this long, and this much more.
@@ -39,8 +39,9 @@ impl Default for CongestionWindow {
 }
 
 impl CongestionWindow {
-    pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes.min(self.validated_bytes())
+    /// Half of the window, so that one batch can travel while the next fills.
+    pub fn batch_limit_bytes(&self) -> usize {
+        (self.limit_bytes.min(self.validated_bytes()) / 2).max(STEP_BYTES)
     }
 
     pub fn has_room(&self, cost: usize, bytes: usize) -> bool {
@@ -53,8 +54,17 @@ impl CongestionWindow {
 
     /// `cost` is that of what is in flight. Cutting a limit that is far above it would slow nothing.
     pub fn handle_crowded(&mut self, serial: u64, next_serial: u64, cost: usize) {
+        self.cut(serial, next_serial, cost + MIN_VALIDATED_BYTES);
+    }
+
+    /// The head's node is far behind. Thousands of windows may each have one request there, so none is left any slack.
+    pub fn handle_overloaded(&mut self, serial: u64, next_serial: u64, cost: usize) {
+        self.cut(serial, next_serial, cost);
+    }
+
+    fn cut(&mut self, serial: u64, next_serial: u64, ceiling: usize) {
         if serial >= self.heeded_from {
-            self.limit_bytes = (self.limit_bytes.min(cost + MIN_VALIDATED_BYTES) / 3 * 2).max(STEP_BYTES);
+            self.limit_bytes = (self.limit_bytes.min(ceiling) / 3 * 2).max(1);
             self.heeded_from = next_serial;
         }
     }

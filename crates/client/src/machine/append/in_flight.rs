@@ -35,6 +35,10 @@ const ATOMIC_ROUND_TRIPS: usize = 4;
 /// Slow answers put a resend off by no more than this. The congestion that slowed them may be long over.
 const MAX_LATENCY_WAIT: Duration = Duration::from_secs(2);
 
+/// A node that lags by this much is not helped enough by larger batches, and windows are cut. A shorter lag may come from a
+/// busy host, and to cut them then would slow atomic appends for nothing.
+const OVERLOADED_LAG: Duration = Duration::from_millis(50);
+
 /// A batch or an atomic append, whole and ready to go.
 pub struct Batch {
     pub body: Body,
@@ -81,6 +85,17 @@ struct SentBatch {
     once_at: Option<Time>,
 }
 
+/// How the head is taking what has been sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reception {
+    Open,
+    /// It may have dropped some, so no answer puts the resend off.
+    TurnedAway,
+    /// Only the oldest has been sent again, since a head that is overloaded would drop the rest once more. They follow
+    /// the next answer, or a wait in which the head has turned nothing away.
+    Probed,
+}
+
 pub struct InFlight {
     writer: WriterId,
     lane: Lane,
@@ -102,8 +117,7 @@ pub struct InFlight {
     latency: Duration,
     /// Resends since the front last moved.
     resends: u32,
-    /// The head may have dropped one of those that were sent, so no answer puts the resend off.
-    is_turned_away: bool,
+    reception: Reception,
     /// As in [`Placing`], for all that it sends until it has been emptied and replayed.
     pub follows_refused: bool,
     /// The fence that its batches name. None of them was placed as of an earlier one.
@@ -129,7 +143,7 @@ impl InFlight {
             resend_at: Time::NEVER,
             latency: Duration::ZERO,
             resends: 0,
-            is_turned_away: false,
+            reception: Reception::Open,
             follows_refused: false,
             fence,
             refused: BTreeMap::new(),
@@ -157,8 +171,8 @@ impl InFlight {
         self.in_flight
     }
 
-    pub fn limit_bytes(&self) -> usize {
-        self.congestion_window.limit_bytes()
+    pub fn batch_limit_bytes(&self) -> usize {
+        self.congestion_window.batch_limit_bytes()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -178,7 +192,7 @@ impl InFlight {
 
     fn has_serial(&self) -> bool {
         // After a dropped batch, new ones would only fall into the gap.
-        !(self.is_turned_away && self.sequence == Sequence::Batches)
+        (self.reception == Reception::Open || self.sequence == Sequence::Atomics)
             && (self.sent.len() as u64) < WRITER_WINDOW
             && self.in_flight < MAX_IN_FLIGHT
             && self.congestion_window.has_room(self.cost_in_flight(), self.in_flight_bytes)
@@ -202,12 +216,7 @@ impl InFlight {
             return;
         };
         if now >= self.resend_at {
-            view.signed_commits.resend(head);
-            (0..self.sent.len()).for_each(|place| self.send(now, place, head, view));
-            self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
-            self.resends += 1;
-            self.is_turned_away = false;
-            self.resend_at = now + self.resend_delay(self.resends.min(3), view);
+            self.retransmit(now, head, view);
         }
         while self.has_serial()
             && !self.is_paused(view)
@@ -235,6 +244,27 @@ impl InFlight {
             self.in_flight += 1;
             self.send(now, self.sent.len() - 1, head, view);
         }
+    }
+
+    fn retransmit(&mut self, now: Time, head: NodeId, view: &mut View) {
+        let is_probe = self.reception == Reception::TurnedAway && self.in_flight > 1;
+        let count = if is_probe { 1 } else { self.sent.len() };
+        view.signed_commits.resend(head);
+        (0..count).for_each(|place| self.send(now, place, head, view));
+        self.sent.range_mut(..count).flatten().for_each(|sent| sent.once_at = None);
+        self.resends += 1;
+        self.reception = if is_probe { Reception::Probed } else { Reception::Open };
+        self.resend_at = now
+            + match self.sequence {
+                // The oldest may be waiting for a dead lane, and must not hold up those that touch others.
+                Sequence::Atomics if is_probe => (2 * self.retry_delay(view)).min(MAX_LATENCY_WAIT),
+                _ => self.resend_delay(self.resends.min(3), view),
+            };
+    }
+
+    /// How long to wait after a `Retry`.
+    fn retry_delay(&self, view: &mut View) -> Duration {
+        view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency)
     }
 
     /// How long to wait for an answer before sending again.
@@ -312,11 +342,13 @@ impl InFlight {
             self.first += 1;
         }
         if self.sent.is_empty() {
-            (self.resend_at, self.resends, self.is_turned_away) = (Time::NEVER, 0, false);
+            (self.resend_at, self.resends, self.reception) = (Time::NEVER, 0, Reception::Open);
+        } else if self.reception == Reception::Probed {
+            (self.resend_at, self.resends) = (now, 0);
         } else if place == 0 && succeeded {
             // Only the front counts as progress: later answers must not hide that its own was lost.
             self.resends = 0;
-            if !self.is_turned_away && self.resend_at > now {
+            if self.reception == Reception::Open && self.resend_at > now {
                 self.resend_at = now + self.resend_delay(0, view);
             }
         }
@@ -357,16 +389,15 @@ impl InFlight {
     pub fn resend(&mut self, now: Time) {
         self.latency = Duration::ZERO;
         if !self.sent.is_empty() {
-            (self.resend_at, self.resends) = (now, 0);
+            (self.resend_at, self.resends, self.reception) = (now, 0, Reception::Open);
         }
     }
 
     /// Pauses sending, because the head answered `Retry`.
     pub fn back_off(&mut self, now: Time, view: &mut View) {
         if !self.sent.is_empty() {
-            let wait = view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency);
-            self.resend_at = self.resend_at.min(now + wait);
-            self.is_turned_away = true;
+            self.resend_at = self.resend_at.min(now + self.retry_delay(view));
+            self.reception = Reception::TurnedAway;
         }
     }
 
@@ -376,6 +407,15 @@ impl InFlight {
             self.first + self.sent.len() as u64,
             self.cost_in_flight(),
         );
+    }
+
+    pub fn handle_lag(&mut self, serial: u64, lag: Duration) {
+        // An append that was sent twice gives no round trip, and in an overload they all may be.
+        self.latency = self.latency.max(lag);
+        if lag >= OVERLOADED_LAG && self.unanswered(serial).is_some() {
+            let next_serial = self.first + self.sent.len() as u64;
+            self.congestion_window.handle_overloaded(serial, next_serial, self.cost_in_flight());
+        }
     }
 
     pub fn wake_at(&self) -> Time {

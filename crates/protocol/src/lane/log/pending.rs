@@ -154,11 +154,20 @@ impl ReplyTo {
 
     pub fn on_commit_with_parts(self, receipt: Receipt, parts: Vec<Anchor>) -> OnCommit {
         // These are filled in when the record commits.
-        let (position, signature) = (Position::default(), None);
+        let (position, signature, lag_ms) = (Position::default(), None, 0);
         let timing = self.timing;
         OnCommit::Respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts, signature },
+            Response::Receipt {
+                lane: self.lane,
+                id: self.id,
+                receipt,
+                position,
+                timing,
+                parts,
+                signature,
+                lag_ms,
+            },
         )
     }
 
@@ -179,6 +188,7 @@ impl ReplyTo {
                 timing: self.timing,
                 parts,
                 signature,
+                lag_ms: 0,
             },
         );
     }
