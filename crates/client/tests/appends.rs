@@ -242,6 +242,39 @@ fn a_node_that_is_far_behind_gets_one_atomic_append_at_a_time_until_it_catches_u
 }
 
 #[test]
+fn a_new_receipt_stands_for_a_ping_but_no_node_goes_a_second_without_a_request() {
+    let pings_to_head = |append_every: u64, is_repeat: bool, unheard_at: u64| {
+        let (mut script, mut pings, mut asked_ms) = (Script::new(eager()), Vec::new(), [0; 2]);
+        for ms in 1..=6000 {
+            script.now = Time(ms * 1_000_000);
+            if ms % append_every == 0 {
+                script.submit(0);
+            }
+            if ms == unheard_at {
+                script.hear(Response::Unheard);
+            }
+            script.client.advance(script.now);
+            while let Some((node, request)) = script.client.poll_request() {
+                asked_ms[usize::from(node.0)] = ms;
+                match request {
+                    Request::Append(append) => {
+                        script.answer(&append, Receipt::Stamped(stamp(if is_repeat { 1 } else { ms })))
+                    }
+                    Request::Ping { .. } if node == NodeId(0) => pings.push(ms),
+                    _ => {}
+                }
+            }
+            assert!(asked_ms.iter().all(|at| ms - at < 1000), "at {ms} ms: {asked_ms:?}");
+        }
+        pings
+    };
+    assert_eq!(pings_to_head(300, false, 0), [5000]);
+    assert_eq!(pings_to_head(300, false, 1100), [2000]);
+    assert_eq!(pings_to_head(300, true, 0).len(), 6);
+    assert!(pings_to_head(1700, false, 0).len() >= 3);
+}
+
+#[test]
 fn later_receipts_do_not_hide_that_an_earlier_one_was_lost() {
     let mut script = Script::new(eager());
     script.send(0);

@@ -26,6 +26,7 @@ mod numbering;
 mod op_context;
 mod operation;
 mod page;
+mod pings;
 mod read;
 mod read_stream;
 mod regions;
@@ -196,10 +197,14 @@ impl ClientCore {
                 if receipt == Receipt::Refused(Refusal::Forbidden) {
                     view.signed_commits.resend(from);
                 }
-                if let Some(timing) = timing.filter(|_| !view.tuning.linger.is_zero())
-                    && let Some(sent) = self.appends.sent_at(lane, id)
-                {
-                    view.cadences.entry(from).or_default().record(now, sent, timing);
+                if let Some(sent) = self.appends.sent_at(lane, id) {
+                    if let Some(timing) = timing.filter(|_| !view.tuning.linger.is_zero()) {
+                        view.cadences.entry(from).or_default().record(now, sent, timing);
+                    }
+                    // A repeat's stamp may be of any age, and would leave the client's clock behind.
+                    if matches!(receipt, Receipt::Stamped(stamp) if stamp > view.after) {
+                        view.take_for_pong(now, from, sent);
+                    }
                 }
                 let lag = Duration::from_millis(lag_ms.into());
                 view.cadences.entry(from).or_default().is_lagging = !lag.is_zero();
@@ -222,7 +227,8 @@ impl ClientCore {
                 self.appends.back_off(now, lane, view);
                 self.calls.back_off(now, lane, view);
             }
-            Response::Retry { .. } | Response::PagePart { .. } | Response::Unheard => {}
+            Response::Retry { .. } | Response::PagePart { .. } => {}
+            Response::Unheard => view.insist_on_ping(now, from),
             Response::Overrules(overrules) => self.handle_overrules(now, overrules),
             Response::RunOffset { lane, id, offset } => {
                 self.appends.handle_run_offset(lane, id, *offset, &self.view)

@@ -17,7 +17,7 @@ use crate::machine::view::View;
 /// 30 s by default, and few callers are set to wait less than 5.
 pub const CALLERS_PATIENCE: Duration = Duration::from_secs(3);
 
-/// A node answers a ping every second.
+/// A node answers a ping or an append every second.
 const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whoever a gateway appends for.
