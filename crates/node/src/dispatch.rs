@@ -11,27 +11,21 @@ use crate::net::worker::Worker;
 use crate::peer::Outbound;
 use crate::peer::inbound::Inbound;
 use crate::shared::Shared;
-use crate::shared::io_threads::{IoCommand, IoCommands};
+use crate::shared::io_threads::{IoCommand, IoCommands, ThreadId};
 
-pub async fn serve(shared: Arc<Shared>, mut commands: IoCommands) {
+pub async fn serve(shared: Arc<Shared>, thread: ThreadId, mut commands: IoCommands) {
     let worker = Worker::start(shared);
-    let clients = Clients::new(worker.clone());
+    let clients = Clients::new(worker.clone(), thread);
     let mut outbound = Outbound::new(worker.clone());
     let mut inbound = Inbound::new(worker);
-    loop {
-        let round = tokio::select! {
-            biased;
-            round = commands.recv() => round,
-            () = clients.departure() => Some(Vec::new()),
-        };
-        let Some(round) = round else { return };
+    while let Some(round) = commands.recv().await {
         for command in round {
             match command {
                 IoCommand::Respond(to, responses) => clients.respond(to, responses),
                 IoCommand::Send(to, channel, messages) => outbound.send(to, channel, messages),
                 IoCommand::ServeClient(id, accepted) => clients.serve(id, *accepted),
-                IoCommand::AdoptClient(session) => clients.adopt(session),
-                IoCommand::RespondToAdopted(to, responses) => clients.respond_here(to, responses),
+                IoCommand::ReleaseClient(release) => _ = release.send(()),
+                IoCommand::AdoptClient(id, session) => clients.expect(id, session),
                 IoCommand::ServePeer(node, accepted) => inbound.serve(node, *accepted),
                 IoCommand::Redial(node, channel) => outbound.redial(node, channel),
                 IoCommand::SuspectBulk(node) => outbound.suspect(node, Channel::Bulk),
@@ -40,6 +34,6 @@ pub async fn serve(shared: Arc<Shared>, mut commands: IoCommands) {
         }
         // The runtime would otherwise refuse all but the first hundred or so writes.
         unconstrained(async { clients.flush() }).await;
-        clients.pass_on().await;
+        clients.balance();
     }
 }

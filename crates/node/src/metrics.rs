@@ -34,7 +34,7 @@ type LinkLabels = [(&'static str, String); 2];
 pub struct Metrics {
     pub clients: Gauge,
     pub engine_has_own_thread: Gauge,
-    pub moved_readers: Counter,
+    pub moved_clients: Counter,
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
@@ -166,7 +166,7 @@ impl Default for Metrics {
         Self {
             clients: Gauge::default(),
             engine_has_own_thread: Gauge::default(),
-            moved_readers: Counter::default(),
+            moved_clients: Counter::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
@@ -221,9 +221,9 @@ impl Metrics {
             self.rejected.clone(),
         );
         registry.register(
-            "moved_readers",
-            "Clients that were sent so many large pages that they left the thread that carries replication",
-            self.moved_readers.clone(),
+            "moved_clients",
+            "Moves of a client to another thread, because its own was busy or it was sent many large pages",
+            self.moved_clients.clone(),
         );
         registry.register(
             "engine_has_own_thread",

@@ -138,7 +138,7 @@ impl Node {
         }
         let mut engine =
             Some((Engine::new(node.shared.clone(), server, started, disks, bucket), own_thread, end));
-        for ThreadSpec { name, coalesces, commands } in specs {
+        for ThreadSpec { id, name, coalesces, commands } in specs {
             let engine = engine.take();
             node.spawn_async(name, coalesces.then_some(interval), move |shared| async move {
                 if let Some((engine, own_thread, end)) = engine {
@@ -148,7 +148,7 @@ impl Node {
                         }
                     });
                 }
-                serve(shared, commands).await;
+                serve(shared, id, commands).await;
             })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(room_for_clients);

@@ -1,7 +1,7 @@
 //! What this process takes from the machine: files, CPU time, memory and randomness.
 
 use std::io::stderr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, process};
 
 use ring::rand::{SecureRandom, SystemRandom};
@@ -51,8 +51,41 @@ pub fn cpu_time() -> Duration {
 }
 
 #[cfg(not(test))]
-pub fn thread_cpu_time() -> Duration {
+fn thread_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[cfg(test)]
+pub static IS_BUSY: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+
+/// Threads seem idle, whatever the machine is doing. With [`IS_BUSY`], all but those for clients seem overloaded.
+#[cfg(test)]
+fn thread_cpu_time() -> Duration {
+    thread_local!(static HOURS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    let is_busy = IS_BUSY.load(std::sync::atomic::Ordering::Relaxed);
+    HOURS.set(HOURS.get() + u64::from(is_busy && std::thread::current().name() != Some("clients")));
+    Duration::from_secs(3600 * HOURS.get())
+}
+
+pub struct ThreadLoad {
+    since: Instant,
+    cpu_time: Duration,
+}
+
+impl ThreadLoad {
+    pub fn new() -> Self {
+        Self { since: Instant::now(), cpu_time: thread_cpu_time() }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.since.elapsed()
+    }
+
+    /// The share of the time since the last call for which this thread ran.
+    pub fn take(&mut self) -> f64 {
+        let before = std::mem::replace(self, Self::new());
+        self.cpu_time.saturating_sub(before.cpu_time).div_duration_f64(self.since - before.since)
+    }
 }
 
 /// The most memory that this process has held. It is known only on Linux, and is zero elsewhere.

@@ -19,7 +19,7 @@ pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
 /// How long a process that is ending waits for stderr to take its last lines.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often the engine asks whether it should change threads.
+/// How often a thread looks at its load, to move the engine or some clients.
 pub const THREAD_LOAD_INTERVAL: Duration = Duration::from_millis(250);
 /// A round takes no more of clients' requests once they have had this long, whatever they were charged.
 pub const ROUND_REQUESTS_TIMEOUT: Duration = Duration::from_millis(10);

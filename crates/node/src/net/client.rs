@@ -3,7 +3,8 @@
 //! With thousands of connections, each brings one small request at a time. So a thread gives the engine all the
 //! requests that it has read as one batch, and writes a round's responses without waking the connections' tasks.
 
-use std::any::Any;
+mod moves;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -25,18 +26,19 @@ use sennit_wire::{
     TOPICS_PER_PAGE, WRITER_WINDOW, Wire,
 };
 use smallvec::SmallVec;
-use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
+use self::moves::Balancer;
+use super::balance::work_of;
 use super::heavy_reader::PageLoad;
 use super::worker::Worker;
 use crate::metrics::{GaugeShare, LatencySamples};
 use crate::security::authorization::Permissions;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
-use crate::shared::io_threads::{AcceptedClient, IoCommand};
+use crate::shared::io_threads::{AcceptedClient, ThreadId};
 use crate::timeouts::{CLIENT_STUCK_TIMEOUT, CLIENT_UNHEARD_DELAY};
 
 /// Room in a frame for all that surrounds the entries.
@@ -91,9 +93,10 @@ pub struct Clients {
     answered: RefCell<Vec<Rc<ClientConnection>>>,
     /// What may yet be queued before the unsent bytes must be added up again.
     headroom_bytes: Cell<usize>,
-    /// The [heavy readers](super::heavy_reader) that are leaving, and the responses to those that have left, in order.
-    passed_on: RefCell<Vec<IoCommand>>,
-    departure: Notify,
+    thread: ThreadId,
+    balancer: RefCell<Balancer>,
+    /// The responses to clients that are on their way from another thread.
+    arriving: RefCell<FxHashMap<ConnectionId, Vec<Response>>>,
 }
 
 /// What a connection's task keeps to itself.
@@ -132,19 +135,24 @@ struct ClientConnection {
     /// Since when the node has been waiting for its next bytes. None while the node holds it back.
     listening_since: Cell<Option<Instant>>,
     latency_samples: RefCell<LatencySamples>,
-    /// None if it has no other thread to move to.
-    page_load: Cell<Option<PageLoad>>,
+    /// It counts only on the thread that carries replication.
+    page_load: Cell<PageLoad>,
+    /// What it has cost its thread since that last weighed its clients.
+    work: Cell<u64>,
+    /// The thread that it is to move to.
+    destination: Cell<Option<ThreadId>>,
 }
 
 impl Clients {
-    pub fn new(worker: Rc<Worker>) -> Rc<Self> {
+    pub fn new(worker: Rc<Worker>, thread: ThreadId) -> Rc<Self> {
         Rc::new(Self {
             worker,
             open: RefCell::default(),
             answered: RefCell::default(),
             headroom_bytes: Cell::new(THREAD_UNSENT_BYTES),
-            passed_on: RefCell::default(),
-            departure: Notify::new(),
+            thread,
+            balancer: RefCell::new(Balancer::new()),
+            arriving: RefCell::default(),
         })
     }
 
@@ -167,7 +175,9 @@ impl Clients {
             owed_bytes: Cell::new(0),
             listening_since: Cell::new(None),
             latency_samples: RefCell::default(),
-            page_load: Cell::new(self.worker.shared.io_threads.may_move(id).then(PageLoad::default)),
+            page_load: Cell::default(),
+            work: Cell::new(0),
+            destination: Cell::new(None),
         };
         let receiver = FrameReceiver::new(max_request_bytes(self.worker.shared.cluster.layout()));
         let reception = Reception { receiver, partial: None, reported_parts: 0 };
@@ -177,66 +187,18 @@ impl Clients {
         self.start(Session { client, reception, place });
     }
 
-    /// Goes on serving a client that another thread has let go of.
-    pub fn adopt(self: &Rc<Self>, session: Box<dyn Any + Send>) {
-        let session: Session = *session.downcast().expect("only sessions are passed on");
-        let client = &session.client;
-        client.page_load.set(None);
-        // Neither thread had it among its own if the tokens were checked meanwhile.
-        self.check_authorization(client);
-        if client.connection.socket().move_here().is_err() {
-            client.outbox.close("its socket could not be moved to another thread");
-        }
-        let unsent_bytes = client.outbox.bytes();
-        self.start(session);
-        self.use_headroom(unsent_bytes);
-    }
-
     fn start(self: &Rc<Self>, Session { client, reception, place }: Session) {
         let (clients, client) = (self.clone(), Rc::new(client));
         self.open.borrow_mut().insert(client.id, client.clone());
         spawn_local(async move { clients.run(client, reception, place).await });
     }
 
-    /// Lets go of a heavy reader, between two of its requests.
-    fn release(&self, client: Rc<ClientConnection>, reception: Reception, place: Place) {
-        let shared = &self.worker.shared;
-        // Its earlier requests must reach the engine before any that the other thread reads.
-        shared.inbox.push_from_clients(&mut self.worker.batch.borrow_mut());
-        self.worker.notify_engine();
-        self.open.borrow_mut().remove(&client.id);
-        let client = Rc::into_inner(client).expect("a round is flushed before any task runs");
-        debug!(client = client.id.0, "a heavy reader moves to another thread");
-        shared.metrics.moved_readers.inc();
-        let session = Box::new(Session { client, reception, place });
-        self.passed_on.borrow_mut().push(IoCommand::AdoptClient(session));
-        self.departure.notify_one();
-    }
-
-    /// Waits until a client is to be [passed on](Self::pass_on).
-    pub async fn departure(&self) {
-        self.departure.notified().await;
-    }
-
-    pub async fn pass_on(&self) {
-        let commands = self.passed_on.take();
-        if !commands.is_empty() {
-            self.worker.shared.io_threads.pass_on(commands).await;
-        }
-    }
-
-    pub fn respond(&self, to: ConnectionId, responses: Vec<Response>) {
-        // It may have closed instead, and then the other thread drops them.
-        if self.worker.shared.io_threads.may_move(to) && !self.open.borrow().contains_key(&to) {
-            self.passed_on.borrow_mut().push(IoCommand::RespondToAdopted(to, responses));
-        } else {
-            self.respond_here(to, responses);
-        }
-    }
-
-    pub fn respond_here(&self, to: ConnectionId, mut responses: Vec<Response>) {
+    pub fn respond(&self, to: ConnectionId, mut responses: Vec<Response>) {
         let open = self.open.borrow();
-        let Some(client) = open.get(&to) else { return };
+        let Some(client) = open.get(&to) else {
+            self.arriving.borrow_mut().entry(to).and_modify(|held| held.append(&mut responses));
+            return;
+        };
         let is_behind = client.outbox.bytes() > 0;
         if !is_behind {
             self.answered.borrow_mut().push(client.clone());
@@ -272,7 +234,15 @@ impl Clients {
                 self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
             }
         }
-        client.page_load.update(|load| load.map(|load| load.after_round(page_bytes)));
+        client.work.update(|work| work + work_of(page_bytes));
+        if self.thread == ThreadId::DATA && client.destination.get().is_none() {
+            client.page_load.update(|load| load.after_round(page_bytes));
+            if client.page_load.get().is_heavy()
+                && let Some(other) = self.worker.shared.io_threads.least_busy_besides(self.thread)
+            {
+                client.move_to(other);
+            }
+        }
     }
 
     /// Sends a round's responses.
@@ -326,17 +296,28 @@ impl Clients {
     async fn run(&self, client: Rc<ClientConnection>, mut reception: Reception, mut place: Place) {
         let invitee =
             Invitee::Client { fingerprint: client.authorization.fingerprint, holder: client.holder.clone() };
+        let receive_until_moved = async {
+            let destination = self.receive(&client, &mut reception).await?;
+            Ok(self.prepare_move(client.id, destination).await)
+        };
         // Sending comes before listening, which may be waiting for it to make room.
-        let failure = tokio::select! {
+        let ending = tokio::select! {
             biased;
             _ = &mut place.eviction => {
-                Some(ConnectionError::Dropped("the node is full, and its token holds the most"))
+                Err(ConnectionError::Dropped("the node is full, and its token holds the most"))
             }
-            ended = client.send() => ended.err(),
-            ended = self.receive(&client, &mut reception) => ended.err(),
-            ended = self.worker.shared.invitations.maintain(&client.connection, invitee) => ended.err(),
+            Err(failure) = client.send() => Err(failure),
+            ending = receive_until_moved => ending,
+            Err(failure) = self.worker.shared.invitations.maintain(&client.connection, invitee) => Err(failure),
         };
-        let Some(failure) = failure else { return self.release(client, reception, place) };
+        self.open.borrow_mut().remove(&client.id);
+        let failure = match ending {
+            Ok(successor) => {
+                let client = Rc::into_inner(client).expect("a round is flushed before any task runs");
+                return drop(successor.send(Box::new(Session { client, reception, place })));
+            }
+            Err(failure) => failure,
+        };
         drop(reception);
         match failure {
             ConnectionError::Closed | ConnectionError::Io(_) => {
@@ -345,7 +326,6 @@ impl Clients {
             _ => warn!(client = client.id.0, reason = %failure, "closed a client's connection"),
         }
         self.worker.shared.metrics.clients.dec();
-        self.open.borrow_mut().remove(&client.id);
         self.announce(Input::Disconnected(client.id));
         // The connection keeps its slot until it has acquired permits for all that it sent, so reconnecting does not
         // evade the limit.
@@ -357,16 +337,19 @@ impl Clients {
         self.worker.notify_engine();
     }
 
-    /// Ends without an error once the client is to move.
+    /// Ends without an error once the client is to move, and says where.
     async fn receive(
         &self,
         client: &ClientConnection,
         reception: &mut Reception,
-    ) -> Result<(), ConnectionError> {
+    ) -> Result<ThreadId, ConnectionError> {
         let (shared, Reception { receiver, partial, reported_parts }) = (&self.worker.shared, reception);
-        while !client.page_load.get().is_some_and(PageLoad::is_heavy) {
+        loop {
             let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
             let read_bytes = poll_fn(|cx| {
+                if client.destination.get().is_some() {
+                    return Poll::Ready(Ok(0));
+                }
                 if client.outbox.bytes() > UNSENT_BYTES {
                     client.listening_since.set(None);
                     return Poll::Pending;
@@ -383,6 +366,7 @@ impl Clients {
             })
             .await?;
             client.listening_since.set(None);
+            client.work.update(|work| work + work_of(read_bytes));
             let has_finished_one = !messages.is_empty();
             for message in messages {
                 self.handle_request(client, message).await?;
@@ -397,11 +381,13 @@ impl Clients {
                 *partial =
                     Some(shared.partial_requests.acquire(&client.holder, receiver.unfinished_bytes()).await);
             }
+            if let Some(destination) = client.destination.get() {
+                return Ok(destination);
+            }
             if read_bytes >= turn_bytes {
                 yield_now().await;
             }
         }
-        Ok(())
     }
 
     /// Acquires permits for a request, and adds it to the thread's batch. One that the token does not grant is

@@ -1,10 +1,10 @@
 //! Which clients leave the thread that carries replication.
 //!
 //! Signal: a client's rounds mostly bring large pages.
-//! Action: its connection moves to another thread, for good, and the first one passes its responses on.
+//! Action: its connection moves to the least busy thread for clients, and never returns.
 //! Why:    every commit of the node waits while that thread copies a page to a socket. Other clients stay, since the move
 //!         adds wake-ups to each of their appends. It is still one connection, so nothing is reordered.
-//! See:    journal/654, and the counter `sennit_moved_readers`.
+//! See:    journal/654, and the counter `sennit_moved_clients`.
 
 /// To write this much takes several times as long as to wake another thread.
 const LARGE_ROUND_BYTES: usize = 128 << 10;

@@ -15,6 +15,8 @@ use sennit_protocol::{Input, QueueSize, Urgency};
 use sennit_wire::{Principal, Report};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::io_threads::ClientMove;
+
 /// The most that all clients together may have waiting.
 const CLIENT_BYTES: u32 = 16 << 20;
 
@@ -44,6 +46,7 @@ pub struct InputBatch {
     pub inputs: Vec<Input>,
     /// When its first request was read. On a busy thread, that is long before the engine is given it.
     pub began: Option<Instant>,
+    pub moves: Vec<ClientMove>,
     permits: Vec<OwnedSemaphorePermit>,
     permitted_bytes: usize,
 }
@@ -159,10 +162,14 @@ impl Inbox {
 
     /// Empties the input batch. The caller must see to it that the engine is woken.
     pub fn push_from_clients(&self, batch: &mut InputBatch) {
-        if !batch.inputs.is_empty() || batch.permitted_bytes > 0 {
+        if !batch.inputs.is_empty() || !batch.moves.is_empty() || batch.permitted_bytes > 0 {
             let next = InputBatch { inputs: Vec::with_capacity(batch.inputs.len()), ..InputBatch::default() };
-            // A full batch holds so much room that its clients would soon have to wait.
-            let urgency = if batch.is_full() { Some(Urgency::Urgent) } else { most_urgent(&batch.inputs) };
+            // A full batch holds so much room that its clients would soon have to wait. One that is moving already does.
+            let urgency = if batch.is_full() || !batch.moves.is_empty() {
+                Some(Urgency::Urgent)
+            } else {
+                most_urgent(&batch.inputs)
+            };
             let mut queues = self.queues.lock();
             queues.add_urgency(urgency.or(Some(Urgency::Background)));
             queues.clients.push_back((Instant::now(), std::mem::replace(batch, next)));

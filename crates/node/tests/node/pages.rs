@@ -75,10 +75,10 @@ async fn a_large_update_leaves_a_node_in_parts_and_has_no_neighbour_that_was_not
     }
 }
 
-async fn moved_readers(fixture: &Fixture) -> u64 {
+async fn moved_clients(fixture: &Fixture) -> u64 {
     let answer = Port::of(fixture, "east-1", &fixture.admin).get("/metrics").send().await.unwrap();
     let page = answer.text().await.unwrap();
-    let line = page.lines().find(|line| line.starts_with("sennit_moved_readers_total"));
+    let line = page.lines().find(|line| line.starts_with("sennit_moved_clients_total"));
     line.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
 }
 
@@ -105,10 +105,10 @@ async fn a_heavy_reader_moves_to_another_thread_and_misses_nothing_and_can_still
             }
         }
         if cursor == 16 {
-            assert_eq!(moved_readers(&fixture).await, 0);
+            assert_eq!(moved_clients(&fixture).await, 0);
         }
     }
-    assert_eq!(moved_readers(&fixture).await, 1);
+    assert_eq!(moved_clients(&fixture).await, 1);
     fixture.revoke("reader");
     raw.until_closed().await;
     session.append(0, b"others are still served").await.unwrap();
