@@ -226,6 +226,18 @@ fn a_batch_grows_behind_another_only_while_the_node_lags() {
 }
 
 #[test]
+fn a_crowded_lane_gets_one_batch_at_a_time_for_a_while() {
+    let mut script = Script::new(eager());
+    let (_, first) = script.send(0);
+    script.hear(Response::Crowded { lane: first.lane, id: first.id });
+    script.submit(0);
+    assert_eq!(script.sent(100), []);
+    script.answer(&first, Receipt::Stamped(stamp(10)));
+    assert_eq!(script.sent(200).len(), 1);
+    script.send(0);
+}
+
+#[test]
 fn a_node_that_is_far_behind_gets_one_atomic_append_at_a_time_until_it_catches_up() {
     let mut script = Script::new(eager());
     let mut round_trip = |lag_ms| {
@@ -269,7 +281,7 @@ fn a_new_receipt_stands_for_a_ping_but_no_node_goes_a_second_without_a_request()
         pings
     };
     assert_eq!(pings_to_head(300, false, 0), [5000]);
-    assert_eq!(pings_to_head(300, false, 1100), [2000]);
+    assert_eq!(pings_to_head(300, false, 1100), [1900]);
     assert_eq!(pings_to_head(300, true, 0).len(), 6);
     assert!(pings_to_head(1700, false, 0).len() >= 3);
 }

@@ -26,6 +26,9 @@ const MARGIN_FRACTION: u32 = 8;
 const EARLIER_FRACTION: u32 = 4;
 const LATER_FRACTION: u32 = 512;
 
+/// An overloaded node's queue empties whenever it waits for another, and clients must not take that for the end.
+const HOLD_TIME: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub struct Cadence {
     /// A good time to plan to send, and the time between such.
@@ -39,8 +42,24 @@ pub struct Cadence {
     next: Time,
     /// The anchor began as a guess at this time, so batches from before it were not planned.
     began: Time,
-    /// The node's last receipt said that it is short of CPU, so each lane is sent one batch at a time.
-    pub is_lagging: bool,
+    /// Renewed by each receipt that says that the node is short of CPU.
+    pub hold: Hold,
+}
+
+/// While it lasts, a lane is sent one batch at a time.
+#[derive(Default)]
+pub struct Hold {
+    until: Time,
+}
+
+impl Hold {
+    pub fn renew(&mut self, now: Time) {
+        self.until = now + HOLD_TIME;
+    }
+
+    pub fn is_on(&self, now: Time) -> bool {
+        now < self.until
+    }
 }
 
 impl Cadence {

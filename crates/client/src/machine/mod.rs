@@ -206,10 +206,9 @@ impl ClientCore {
                         view.take_for_pong(now, from, sent);
                     }
                 }
-                let lag = Duration::from_millis(lag_ms.into());
-                view.cadences.entry(from).or_default().is_lagging = !lag.is_zero();
-                if !lag.is_zero() {
-                    self.appends.handle_lag(lane, id, lag);
+                if lag_ms > 0 {
+                    view.cadences.entry(from).or_default().hold.renew(now);
+                    self.appends.handle_lag(lane, id, Duration::from_millis(lag_ms.into()));
                 }
                 self.appends.complete(now, Anchor { lane, position }, signature, id, receipt, view);
                 if let Receipt::Stamped(stamp) = receipt {
@@ -247,7 +246,7 @@ impl ClientCore {
                 self.calls.answer(id, response, view);
             }
             Response::Held { id, coordinator } => self.calls.record_hold(id, coordinator),
-            Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
+            Response::Crowded { lane, id } => self.appends.handle_crowded(now, lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)
             }

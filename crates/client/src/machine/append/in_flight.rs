@@ -23,6 +23,7 @@ use super::pending::Completion;
 use super::redo::Redo;
 use super::withdrawal::{Attendance, attendance};
 use crate::machine::SessionState;
+use crate::machine::cadence::Hold;
 use crate::machine::session::Hearsay;
 use crate::machine::view::{SHORT_WAIT, View};
 
@@ -118,6 +119,8 @@ pub struct InFlight {
     /// Resends since the front last moved.
     resends: u32,
     reception: Reception,
+    /// Renewed whenever the head says that it is crowded.
+    pub hold: Hold,
     /// As in [`Placing`], for all that it sends until it has been emptied and replayed.
     pub follows_refused: bool,
     /// The fence that its batches name. None of them was placed as of an earlier one.
@@ -144,6 +147,7 @@ impl InFlight {
             latency: Duration::ZERO,
             resends: 0,
             reception: Reception::Open,
+            hold: Hold::default(),
             follows_refused: false,
             fence,
             refused: BTreeMap::new(),
@@ -357,7 +361,7 @@ impl InFlight {
 
     /// Stops sending all that comes after `serial`, and returns those batches.
     pub fn abandon_after(&mut self, now: Time, serial: u64, view: &mut View) -> Vec<Batch> {
-        let later = serial + 1..self.first + self.sent.len() as u64;
+        let later = serial + 1..self.next_serial();
         later.filter_map(|serial| self.complete(now, serial, false, view)).collect()
     }
 
@@ -401,21 +405,27 @@ impl InFlight {
         }
     }
 
-    pub fn handle_crowded(&mut self, serial: u64) {
-        self.congestion_window.handle_crowded(
-            serial,
-            self.first + self.sent.len() as u64,
-            self.cost_in_flight(),
-        );
+    pub fn handle_crowded(&mut self, now: Time, serial: u64) {
+        self.hold.renew(now);
+        self.congestion_window.handle_crowded(serial, self.next_serial(), self.cost_in_flight());
     }
 
     pub fn handle_lag(&mut self, serial: u64, lag: Duration) {
         // An append that was sent twice gives no round trip, and in an overload they all may be.
         self.latency = self.latency.max(lag);
-        if lag >= OVERLOADED_LAG && self.unanswered(serial).is_some() {
-            let next_serial = self.first + self.sent.len() as u64;
-            self.congestion_window.handle_overloaded(serial, next_serial, self.cost_in_flight());
+        if lag < OVERLOADED_LAG || self.unanswered(serial).is_none() {
+            return;
         }
+        let (next_serial, cost) = (self.next_serial(), self.cost_in_flight());
+        match self.sequence {
+            // A smaller window means smaller batches, so it falls more slowly.
+            Sequence::Batches => self.congestion_window.handle_crowded(serial, next_serial, cost),
+            Sequence::Atomics => self.congestion_window.handle_overloaded(serial, next_serial, cost),
+        }
+    }
+
+    fn next_serial(&self) -> u64 {
+        self.first + self.sent.len() as u64
     }
 
     pub fn wake_at(&self) -> Time {
