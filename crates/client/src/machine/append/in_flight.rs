@@ -38,7 +38,10 @@ const MAX_LATENCY_WAIT: Duration = Duration::from_secs(2);
 
 /// A node that lags by this much is not helped enough by larger batches, and windows are cut. A shorter lag may come from a
 /// busy host, and to cut them then would slow atomic appends for nothing.
-const OVERLOADED_LAG: Duration = Duration::from_millis(50);
+const OVERLOADED_LAG: Duration = Duration::from_millis(30);
+
+/// An atomic append waits out the lag at each of its steps. So their windows are first scaled to what would queue this long.
+const BEARABLE_LAG: Duration = Duration::from_millis(50);
 
 /// A batch or an atomic append, whole and ready to go.
 pub struct Batch {
@@ -420,7 +423,10 @@ impl InFlight {
         match self.sequence {
             // A smaller window means smaller batches, so it falls more slowly.
             Sequence::Batches => self.congestion_window.handle_crowded(serial, next_serial, cost),
-            Sequence::Atomics => self.congestion_window.handle_overloaded(serial, next_serial, cost),
+            Sequence::Atomics => {
+                let bearable = (cost as f64 * BEARABLE_LAG.div_duration_f64(lag)) as usize;
+                self.congestion_window.handle_overloaded(serial, next_serial, bearable)
+            }
         }
     }
 
