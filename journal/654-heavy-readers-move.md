@@ -1,6 +1,6 @@
 # 654: Heavy readers move to another thread
 
-2027-01-10. Status: in use. Code: [`node/src/net/heavy_reader.rs`](../crates/node/src/net/heavy_reader.rs) and [`client.rs`](../crates/node/src/net/client.rs).
+2027-01-10. Status: in use, but [722](722-clients-move-by-load.md) has changed how a client moves. Code: [`node/src/net/heavy_reader.rs`](../crates/node/src/net/heavy_reader.rs) and [`client.rs`](../crates/node/src/net/client.rs).
 
 ## The problem
 
