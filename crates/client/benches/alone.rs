@@ -83,6 +83,7 @@ fn answer(history: &History, request: Request) -> Option<Response> {
             timing: None,
             parts: Vec::new(),
             signature: None,
+            lag_ms: 0,
             lane,
             id,
             receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))),
