@@ -412,7 +412,7 @@ fn a_member_goes_back_after_a_retryable_error_of_its_own_read() {
     // Only the pages of its input are lost, so its heartbeats go on.
     world.drop_messages(move |it| match it.response() {
         Some(Response::Read { answer: ReadAnswer::Page(page), .. }) => {
-            it.to == party && page.bytes() > 10_000
+            it.to == party && page.plain_bytes() > 10_000
         }
         Some(Response::PagePart { .. }) => it.to == party,
         _ => false,
