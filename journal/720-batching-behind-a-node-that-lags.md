@@ -50,6 +50,8 @@ With real processes, three nodes of one thread shared one core, in an unoptimise
 
 Both sides there have the fixed cost and the lower floor.
 
+**Batching clients still miss the target.** With the first form of these rules, one run of `overload.toml` with three lanes took 3.67 million a second, which was 80% of its peak. Before them, on another host, it took 3.53 million.
+
 ## Wrong guesses
 
 - **That the last receipt could say whether to hold.** That gained nothing on real nodes: p99 was 1.1 to 3.2 s with it, and 0.6 to 3.3 s without.

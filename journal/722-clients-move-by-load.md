@@ -16,4 +16,9 @@ The thread that carries replication sheds only once [the engine has left it](353
 **One mechanism.** [Heavy readers](654-heavy-readers-move.md) had their responses passed on by their first thread. That would put a busy thread in the way of the clients that had just left it.
 Now the engine keeps a table of the clients that have moved, and its round is the barrier between the two threads. Heavy readers move that way too, to the least busy thread.
 
-**The gain has not been measured.** It needs more cores than the load can fill.
+**No gain has been shown.** These are single runs, which also have [720](720-batching-behind-a-node-that-lags.md)'s first form and [721](721-a-receipt-stands-for-a-ping.md). The later ones were on another host, which withheld 0.4 to 0.7 cores, so they need repeating in turn.
+
+| Scene | Append p99 in ms, before; after | Server cores | Busiest server thread |
+|---|---|---|---|
+| `bulky` | 26; 48 | 8.3; 10.3 | Clients at 82%; replication at 68% |
+| `narrow` | 18; 28 | 12.8; 12.9 | |
