@@ -71,4 +71,4 @@ The plan was to delete the LZ4 between regions. It assumed that chunks are large
 
 Five of the first 60 seeds failed T1 or T6. The simulator's check measured `retain_bytes` in stored bytes, which had been the same as plain ones until now.
 
-Several tests filled a link or a segment with one repeated byte. They now use random bytes of the same length. So did one in eight of the simulator's payloads, which failed eight scripts of slow links.
+Several tests filled a link or a segment with one repeated byte. They now use random bytes of the same length. So did one in eight of the simulator's payloads, which failed eight scripts of slow links. Making all of those random was wrong too: scripts find the small ones on a disk to damage them, and passed with no damage done. Only a test of an open bug noticed, by passing.

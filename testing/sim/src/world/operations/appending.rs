@@ -261,6 +261,9 @@ impl World {
         fastrand::Rng::with_seed(id.0).fill(&mut data);
         if self.shape.text_shard_in.is_some_and(|count| shard.is_multiple_of(count)) {
             data[..bytes / 3 * 2].fill(id.0 as u8 | 1);
+        } else if id.0.is_multiple_of(8) && bytes <= 300 {
+            // Scripts find these on a disk in order to damage them. One is too small for a head to compress.
+            data.fill(id.0 as u8 | 1);
         } else if id.0.is_multiple_of(8) {
             // A pack's Zstandard shrinks these, and a head's LZ4 does not.
             data.iter_mut().for_each(|byte| *byte %= 64);
