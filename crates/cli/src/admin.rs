@@ -20,6 +20,9 @@ use crate::target::{Target, origin_named};
 /// How long a command waits for nodes to start, or for lanes to open.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How often nodes are told to read their cluster files, before those are taken to be old.
+const INTRODUCTIONS: usize = 10;
+
 #[derive(Args)]
 pub struct Admin {
     #[command(subcommand)]
@@ -33,7 +36,7 @@ pub struct Admin {
 enum Command {
     /// Start a new, empty log in each new region, or only in --region. Run it once, when all nodes are up
     ///
-    /// A new region gets the settings of the regions that exist, or else those given to `sennit init`. Flags override them.
+    /// The other regions' nodes learn of a new one from their cluster files, with no restart. A new region gets the settings of the regions that exist, or else those given to `sennit init`. Flags override them.
     Found(SettingsFlags),
     /// Change the retention or the bucket of every region, or only of --region
     Set {
@@ -314,6 +317,7 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
     let only = target.region.as_deref().map(|name| origin_named(&target.cluster()?, name)).transpose()?;
     let clients = target.start_all()?;
     let is_wanted = |client: &&Client| only.is_none_or(|only| only == client.origin());
+    futures::future::join_all(clients.iter().map(introduce_regions)).await;
     let deadline = Instant::now() + target.timeout.unwrap_or(ADMIN_TIMEOUT);
     loop {
         let reports = futures::future::join_all(clients.iter().map(Client::reports)).await;
@@ -411,6 +415,20 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
     }
 }
 
+/// Has the region's nodes read their cluster files again, if some know of fewer regions than the operator's file has.
+async fn introduce_regions(client: &Client) {
+    for _ in 0..INTRODUCTIONS {
+        let is_unaware = |report: &Report| report.routes.regions.len() < client.cluster().regions.len();
+        let reports = client.reports().await;
+        if !reports.iter().any(|(_, report)| report.as_ref().is_some_and(is_unaware))
+            || client.order(AdminCommand::ReadRegions).await.is_err()
+        {
+            return;
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
 /// A node that does not know of a region cannot copy its entries, nor any other region's that follow them.
 fn check_all_know_of<'a>(
     region: &Client,
@@ -421,7 +439,7 @@ fn check_all_know_of<'a>(
     let unaware = Vec::from_iter(unaware.map(|(node, _)| node.name.as_str()));
     ensure!(
         unaware.is_empty(),
-        "{} is founded only once every running node knows of it; give {} the new cluster file and a restart",
+        "{} is founded only once every running node knows of it; give {} the new cluster file",
         region.region_name(region.origin()),
         unaware.join(", ")
     );

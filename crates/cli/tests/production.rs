@@ -284,11 +284,14 @@ fn a_region_is_founded_only_once_all_know_of_it_and_status_then_needs_the_new_fi
     let mut south = Command::new(SENNIT);
     south.args(["node", "--config", &config]).current_dir(&site.folder).stderr(std::process::Stdio::null());
     let _south = Running(south.spawn().unwrap());
-    let refusal = String::from_utf8(site.run(&site.admin, "admin found --region south").stderr).unwrap();
+    eventually(|| std::net::TcpStream::connect(address.to_string()).ok());
+    site.write("after.toml", &site.read("cluster.toml"));
+    site.write("cluster.toml", &site.read("before.toml"));
+    let refusal = site.run(&site.admin, "admin found --region south --cluster after.toml").stderr;
+    let refusal = String::from_utf8(refusal).unwrap();
     assert!(refusal.contains("give east-1 the new cluster file"), "{refusal}");
 
-    drop(site.node.take().map(Running));
-    site.spawn(":", File::create(site.folder.path().join("log")).unwrap().into());
+    site.write("cluster.toml", &site.read("after.toml"));
     site.succeed(&site.admin, "status --cluster before.toml --wait 60");
     site.succeed(&site.admin, "admin found --region south");
     site.succeed(&site.admin, "append --region south --topic orders hello");

@@ -30,7 +30,9 @@ impl Clients {
         let cell = {
             let mut clients = self.clients.lock();
             let cell = clients.entry(caller.authorization.fingerprint).or_default();
-            if cell.get().is_some_and(Client::has_panicked) {
+            // A client can reach only the regions that it was started with.
+            let lacks_region = |it: &Client| it.cluster().regions.len() < self.host.cluster().regions.len();
+            if cell.get().is_some_and(|client| client.has_panicked() || lacks_region(client)) {
                 *cell = Arc::default();
             }
             cell.clone()

@@ -255,15 +255,19 @@ pub(crate) fn file_settings(cluster: &Cluster, tuning: &Tuning) -> Vec<FileSetti
     /// These suit a machine, and no promise rests on them.
     const OWN_TUNING: [&str; 3] = ["relay_above_bytes_per_s", "round", "unsynced_copy_bytes"];
 
-    let regions: Vec<_> = cluster.regions.iter().map(|region| region.name.as_str()).collect();
-    let shared = [("regions", regions.join(", ")), ("max_entry_bytes", cluster.max_entry_bytes.to_string())];
-    let shared =
-        shared.map(|(name, value)| FileSetting { file: NodeFile::Cluster, name: name.into(), value });
+    let value = cluster.max_entry_bytes.to_string();
+    let shared = [FileSetting { file: NodeFile::Cluster, name: "max_entry_bytes".into(), value }];
     let tuning = toml::Table::try_from(tuning).unwrap_or_default().into_iter();
     let tuning = tuning.filter(|(key, _)| !OWN_TUNING.contains(&key.as_str())).map(|(key, value)| {
         FileSetting { file: NodeFile::Config, name: format!("tuning.{key}"), value: value.to_string() }
     });
     tuning.chain(shared).collect()
+}
+
+/// The same for its regions, which may be added to while the node runs.
+pub(crate) fn regions_setting(cluster: &Cluster) -> FileSetting {
+    let names: Vec<_> = cluster.regions.iter().map(|region| region.name.as_str()).collect();
+    FileSetting { file: NodeFile::Cluster, name: "regions".into(), value: names.join(", ") }
 }
 
 pub fn read_cluster(path: &Path) -> Result<Cluster, NodeError> {

@@ -29,6 +29,7 @@ use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
 use crate::security::watched::WatchedFiles;
 use crate::shared::Shared;
+use crate::shared::cluster_file::ClusterFile;
 use crate::shared::directory::NodeDirectory;
 use crate::shared::io_threads::{IoThreads, ThreadSpec};
 use crate::shared::processes::OwnStanding;
@@ -99,7 +100,7 @@ impl Node {
         let shared = Arc::new(Shared {
             directory: NodeDirectory::new(&cluster, config.dial),
             resolver: Default::default(),
-            cluster,
+            cluster: ClusterFile::new(config.cluster, cluster),
             origin,
             me: info,
             boot_id,
@@ -161,7 +162,7 @@ impl Node {
         }
         if let Some(listener) = kafka_listener {
             let shared = node.shared.clone();
-            let nodes = shared.cluster.region(shared.origin).map_or(1, |region| region.nodes.len());
+            let nodes = shared.cluster.get().region(shared.origin).map_or(1, |region| region.nodes.len());
             let options = sennit_kafka::Options {
                 creates_topics: shared.dev_socket.is_some(),
                 replicas: nodes.min(replicas.into()),

@@ -421,6 +421,8 @@ pub enum AdminCommand {
     /// Has the whole cluster split its lanes until so many have shards. It is ignored if there are as many already, or if
     /// that is above [`Layout::max_lanes`](crate::Layout::max_lanes).
     Grow { lanes: u16 },
+    /// Has each node read its cluster file again, and take the regions that have been added to it.
+    ReadRegions,
 }
 
 /// Where a region's lanes are.

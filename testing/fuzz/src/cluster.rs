@@ -163,7 +163,7 @@ impl Rig {
                         }
                         Output::Bucket(_) => unreachable!("it has no bucket"),
                         Output::Halt(failure) => panic!("{failure}"),
-                        Output::Response { .. } | Output::Meet(..) | Output::Left => {}
+                        Output::Response { .. } | Output::Meet(..) | Output::ReadRegions | Output::Left => {}
                     }
                 }
             }

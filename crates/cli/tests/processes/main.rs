@@ -14,6 +14,7 @@ mod disks;
 mod failover;
 mod files;
 mod groups;
+mod growth;
 mod ledger;
 mod ledger_program;
 mod offsets;

@@ -116,6 +116,8 @@ impl RunAdminCommand {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)
             }
             AdminCommand::StopAppends => controller.is_retiring,
+            // What a node has taken shows in its next reports.
+            AdminCommand::ReadRegions => true,
             AdminCommand::Grow { lanes } => report.routes.wanted_lanes >= lanes,
             AdminCommand::AdoptBucket => {
                 controller.leader == Some(report.node) && !report.bucket.is_inherited

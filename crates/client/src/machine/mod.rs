@@ -443,6 +443,10 @@ impl ClientCore {
         self.view.origins
     }
 
+    pub fn region_count(&self) -> u8 {
+        self.view.origins
+    }
+
     pub fn region_name(&self, origin: Origin) -> String {
         self.view.region_name(origin)
     }

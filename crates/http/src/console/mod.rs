@@ -99,6 +99,7 @@ fn clients(caller: &HttpCaller) -> Result<Vec<Client>, Problem> {
     let mut open = caller.state.console.0.lock();
     if let Some(console) = open.get_mut(&caller.authorization().fingerprint)
         && !console.clients.iter().any(Client::has_panicked)
+        && console.clients.len() == host.cluster().regions.len()
     {
         console.last_used = Instant::now();
         return Ok(console.clients.clone());

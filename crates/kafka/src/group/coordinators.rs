@@ -112,7 +112,7 @@ impl Coordinators {
             sleep(SWEEP_INTERVAL).await;
             let all = self.all().await.unwrap_or_default();
             let Some(client) = all.first().map(|coordinator| coordinator.log.client()) else { continue };
-            for origin in client.cluster().origins().filter(|origin| *origin != client.origin()) {
+            for origin in self.host.cluster().origins().filter(|origin| *origin != client.origin()) {
                 let is_known = self.retired.lock().contains(&origin);
                 if !is_known && is_retired(client, origin).await {
                     self.retired.lock().insert(origin);

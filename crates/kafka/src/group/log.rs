@@ -240,7 +240,7 @@ impl Log {
 
     /// A wrong wall clock can only bring a snapshot on.
     pub fn is_snapshot_due(&self) -> bool {
-        let threshold = 2 * self.client().cluster().regions.len() * self.state().snapshot_bytes();
+        let threshold = 2 * usize::from(self.client().region_count()) * self.state().snapshot_bytes();
         let is_old = |(written, read): (SystemTime, Instant)| {
             written.elapsed().unwrap_or_else(|ahead| ahead.duration()).max(read.elapsed()) > SNAPSHOT_AFTER
         };

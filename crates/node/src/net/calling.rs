@@ -18,8 +18,8 @@ pub async fn open_socket(shared: &Shared, to: NodeId, address: &str) -> Result<S
 pub fn hello(shared: &Shared, callee: NodeId, caller: Caller) -> Hello {
     Hello {
         versions: shared.peer_versions(),
-        cluster: shared.cluster.id,
-        layout: shared.cluster.layout(),
+        cluster: shared.cluster.get().id,
+        layout: shared.cluster.get().layout(),
         callee,
         caller,
     }

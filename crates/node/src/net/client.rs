@@ -179,7 +179,7 @@ impl Clients {
             work: Cell::new(0),
             destination: Cell::new(None),
         };
-        let receiver = FrameReceiver::new(max_request_bytes(self.worker.shared.cluster.layout()));
+        let receiver = FrameReceiver::new(max_request_bytes(self.worker.shared.cluster.get().layout()));
         let reception = Reception { receiver, partial: None, reported_parts: 0 };
         let place = Place { eviction: Abortable::new(pending(), eviction), _permit: permit };
         self.worker.shared.metrics.clients.inc();
@@ -397,8 +397,8 @@ impl Clients {
         let shared = &self.worker.shared;
         let (request, list_bytes) = Request::from_client(message.clone(), client.version)?;
         client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message.len()) + list_bytes);
-        let refusal =
-            Permissions(&client.authorization).refusal(&request, shared.cluster.layout().of(shared.origin));
+        let refusal = Permissions(&client.authorization)
+            .refusal(&request, shared.cluster.get().layout().of(shared.origin));
         // Every connection may be waiting here, and only their messages' bytes are bounded. So a request with long lists
         // is dropped, and decoded again once it has permits.
         let request = Some(request).filter(|_| list_bytes <= CREDIT_BYTES);

@@ -14,7 +14,7 @@ use super::Shared;
 
 impl Host for Shared {
     fn cluster(&self) -> &Cluster {
-        &self.cluster
+        self.cluster.get()
     }
 
     fn origin(&self) -> Origin {
@@ -43,9 +43,9 @@ impl Host for Shared {
     }
 
     fn client_options(&self) -> ClientOptions {
-        let region = self.cluster.region(self.origin).expect("a node's region is in its cluster file");
+        let region = self.cluster.get().region(self.origin).expect("a node's region is in its cluster file");
         let mut options =
-            ClientOptions::new(self.directory.update(self.cluster.clone())).region(&region.name);
+            ClientOptions::new(self.directory.update(self.cluster.get().clone())).region(&region.name);
         for (node, address) in self.directory.dial_overrides() {
             options = options.dial(node, address);
         }
@@ -76,7 +76,7 @@ impl HttpHost for Shared {
     }
 
     fn render_metrics(&self, report: Report, survey: &sennit_http::Survey) -> String {
-        self.metrics.render(&self.cluster, self.origin, report, survey)
+        self.metrics.render(self.cluster.get(), self.origin, report, survey)
     }
 
     fn dev_socket(&self) -> Option<&Path> {

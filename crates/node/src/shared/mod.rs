@@ -1,5 +1,6 @@
 //! What all of a node's threads share.
 
+pub mod cluster_file;
 pub mod directory;
 mod host;
 pub mod inbox;
@@ -13,15 +14,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use sennit_gateway::Pool;
+use sennit_protocol::Input;
 use sennit_transport::Resolver;
-use sennit_wire::{BootId, Cluster, FileSetting, NodeInfo, Origin, Report, VersionRange};
+use sennit_wire::{BootId, FileSetting, NodeInfo, Origin, Report, VersionRange};
 use tokio::sync::watch;
 
+use self::cluster_file::ClusterFile;
 use self::directory::NodeDirectory;
 use self::inbox::Inbox;
 use self::invitations::Invitations;
 use self::io_threads::IoThreads;
 use self::processes::{OwnStanding, PeerProcesses};
+use crate::config::regions_setting;
 use crate::metrics::Metrics;
 use crate::resources;
 use crate::security::tls::Tls;
@@ -29,7 +33,7 @@ use crate::security::tokens::Tokens;
 use crate::security::watched::WatchedFiles;
 
 pub struct Shared {
-    pub cluster: Cluster,
+    pub cluster: ClusterFile,
     pub origin: Origin,
     pub me: NodeInfo,
     pub boot_id: BootId,
@@ -80,7 +84,17 @@ impl Shared {
             .extend(self.tls.as_ref().is_some_and(Tls::is_file_refused).then(|| "certificate".into()));
         report.twins = self.peers.twins(&self.directory);
         report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
+        report.files.push(regions_setting(self.cluster.get()));
         report.files.extend(self.tls.as_ref().map(|tls| tls.file_setting.clone()));
+    }
+
+    /// Has the node exchange entries with any region that has been added to its cluster file.
+    pub fn take_new_regions(&self) {
+        let first = self.cluster.get().regions.len() as u8;
+        for (origin, region) in (first..).map(Origin).zip(self.cluster.take_new_regions()) {
+            region.nodes.iter().for_each(|node| self.directory.insert(origin, node.clone()));
+            self.inbox.send(Input::AddRegion(Box::new(region.clone())));
+        }
     }
 
     pub async fn stopped(&self) {

@@ -87,6 +87,7 @@ impl PendingCommands {
             | AdminCommand::StopAppends
             | AdminCommand::AdoptBucket
             | AdminCommand::Grow { .. }
+            | AdminCommand::ReadRegions
             | AdminCommand::AcceptLoss(_)
             | AdminCommand::Finalize(_) => {}
         }

@@ -49,6 +49,8 @@ pub enum Input {
     Disconnected(ConnectionId),
     Disk(Done),
     Bucket(BucketDone),
+    /// The cluster file has gained this region, at its end.
+    AddRegion(Box<sennit_wire::Region>),
     /// Hand over every lane, and then say [`Output::Left`].
     Leave,
 }
@@ -67,6 +69,8 @@ pub enum Output {
     Bucket(BucketJob),
     /// A node that the cluster file does not list, or lists at another address.
     Meet(Origin, NodeInfo),
+    /// Read the cluster file again, and give [`Input::AddRegion`] for each region that it has gained.
+    ReadRegions,
     Left,
     /// The disk can no longer be trusted, and the process must stop.
     Halt(Failure),

@@ -92,6 +92,12 @@ impl Region {
         }
     }
 
+    pub fn add_origin(&mut self, ctx: &NodeContext, lane: &mut Replica, origin: Origin) {
+        if let Some((region, ..)) = self.head(ctx, lane) {
+            region.epochs.add_origin(origin);
+        }
+    }
+
     /// A client's barrier needs an epoch after this one.
     pub fn open_epoch(&mut self, ctx: &NodeContext, lane: &mut Replica, after: Epoch) {
         if let Some((region, head, _)) = self.head(ctx, lane)

@@ -68,6 +68,7 @@ impl Server {
                 Some((ticket, outcome)) => self.archiver.handle_outcome(&mut self.ctx, ticket, outcome),
                 None => {}
             },
+            Input::AddRegion(region) => self.add_region(*region),
             Input::Leave if self.lifecycle == Lifecycle::Serving => {
                 self.lifecycle = Lifecycle::Leaving;
                 self.controller.send_heartbeat_by(now.time);
@@ -375,6 +376,7 @@ impl Server {
                         self.accepted_damage.accept(ctx, &mut self.replicas, loss);
                         self.archiver.accept_loss(loss)
                     }
+                    AdminCommand::ReadRegions => ctx.outputs.push_back(Output::ReadRegions),
                     _ => self.controller.handle_command(ctx, command),
                 }
                 ctx.respond(from, Response::AdminAck { id });

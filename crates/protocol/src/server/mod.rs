@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use sennit_storage::{OpenError, Recovered, Store};
-use sennit_wire::{BootId, Lane, Outage, Rope, Shares, Time, Totals, Wire};
+use sennit_wire::{BootId, Lane, Origin, Outage, Rope, Shares, Time, Totals, Wire};
 
 use self::agenda::Agenda;
 use self::idle::IdleState;
@@ -256,6 +256,22 @@ impl Server {
         self.controller.forget_founding(&mut self.ctx);
         self.ctx.known.regions = RemoteRegions::default();
         self.follow_map();
+    }
+
+    /// Goes on as if the process had been started with the region in its cluster file.
+    fn add_region(&mut self, region: sennit_wire::Region) {
+        let ctx = &mut self.ctx;
+        ctx.setup.cluster.regions.push(region);
+        let count = ctx.setup.cluster.regions.len() as u8;
+        ctx.store.set_regions(count);
+        ctx.flow.disk_quota = DiskQuota::new(ctx.flow.disk_quota.baseline, count);
+        ctx.update_disk_quota();
+        ctx.known.remembered.is_stale = true;
+        self.mirrors.add_origin(ctx, Origin(count - 1));
+        self.region.add_origin(&self.ctx, epoch_lane_mut(&self.ctx, &mut self.replicas), Origin(count - 1));
+        // What it has found to be shipped, or told the lanes, did not count this region.
+        self.retention = Retention::default();
+        self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
     }
 
     fn follow_map(&mut self) {

@@ -170,7 +170,7 @@ impl Process {
                 Output::Disk(job) => self.jobs.push(job),
                 Output::Bucket(_) => unreachable!("it has no bucket"),
                 Output::Halt(failure) => panic!("{failure}"),
-                Output::Meet(..) | Output::Left => {}
+                Output::Meet(..) | Output::ReadRegions | Output::Left => {}
             }
         }
         effects

@@ -105,7 +105,7 @@ pub enum Fault {
         region: String,
     },
     /// Lists one more region at the end of the cluster file, and starts it. The other nodes learn of
-    /// it as they are restarted.
+    /// it as they are restarted, or from `sennit admin found`.
     AddRegion {
         region: String,
     },

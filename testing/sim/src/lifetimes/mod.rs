@@ -243,8 +243,13 @@ impl Lifetime<'_> {
         let region = self.world.add_region();
         self.world.nodes_of(region).into_iter().for_each(|node| self.world.wipe(node));
         for node in Vec::from_iter(others.iter().flat_map(|other| self.world.nodes_of(*other))) {
-            self.world.crash(node);
-            self.world.start(node);
+            // Both ways must work, and side by side. This draws no number, so the rest of a seed stays as it was.
+            if (u32::from(node.0) + u32::from(self.world.cluster.lanes)) % 3 == 0 {
+                self.world.crash(node);
+                self.world.start(node);
+            } else {
+                self.world.introduce_regions(node);
+            }
             self.world.run_for(self.random.any_scale(ms(2000)));
         }
         self.tell(format!("region {region} is founded"));

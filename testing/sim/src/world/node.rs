@@ -219,7 +219,7 @@ impl World {
     }
 
     /// Lists the shape's next region in the cluster file, and starts and founds it. The other regions' nodes read the
-    /// file only when they restart.
+    /// file only when they restart, or [are told to](Self::introduce_regions).
     pub fn add_region(&mut self) -> Origin {
         self.joining_regions.push(Origin(self.listed_regions as u8));
         self.add_region_without_elders()
@@ -233,6 +233,16 @@ impl World {
         nodes.iter().for_each(|node| self.node_mut(*node).role = NodeRole::Member);
         nodes.iter().for_each(|node| self.start(*node));
         region
+    }
+
+    /// Has a running node take the regions that its cluster file has gained.
+    pub fn introduce_regions(&mut self, id: NodeId) {
+        let Some(known) = self.server(id).map(|server| server.report().routes.regions.len()) else { return };
+        for region in self.listed_cluster().regions.into_iter().skip(known) {
+            let process = self.node_mut(id).process.as_mut().expect("it is running");
+            process.met.extend(region.nodes.iter().map(|node| node.id));
+            self.give(id, Input::AddRegion(Box::new(region)));
+        }
     }
 
     /// The first cluster file, with any regions that were added.
@@ -373,6 +383,7 @@ impl World {
             Output::Disk(job) => self.begin_job(id, job),
             Output::Bucket(job) => self.begin_bucket_job(id, job),
             Output::Meet(_, node) => process.met.push(node.id),
+            Output::ReadRegions => {}
             Output::Left => {
                 self.crash(id);
                 self.notify(Notice::Exited(id));

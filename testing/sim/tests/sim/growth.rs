@@ -262,6 +262,34 @@ fn a_region_that_is_added_later_gets_the_new_lanes_entries_and_splits_too() {
 }
 
 #[test]
+fn a_region_is_added_under_load_and_no_node_restarts() {
+    let mut shape = shape(&[3, 3, 3]);
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND / 2);
+    let mut world = World::with_regions(2, shape, 1);
+    let await_status =
+        |world: &mut World| world.outwait(|it| (!it.status().healthy).then(|| it.status().to_string()));
+    await_status(&mut world);
+    let generations =
+        |world: &World| Vec::from_iter(world.status().lanes.iter().take(4).map(|it| it.generation));
+    let (before, old) = (generations(&world), [world.nodes_of(EAST), world.nodes_of(WEST)].concat());
+    let mut appends = append_everywhere(&mut world, 80);
+    world.add_region();
+    for node in old {
+        world.introduce_regions(node);
+        appends.extend(append_everywhere(&mut world, 10));
+    }
+    await_status(&mut world);
+    appends.extend(append_everywhere(&mut world, 10));
+    world.run_for(3 * SECOND);
+    assert_eq!(generations(&world), before);
+    for region in [EAST, WEST, FAR] {
+        assert_eq!(world.replay(region, SHARDS).len(), appends.len(), "in {region}");
+    }
+    let (head, stream) = (world.replicas(EAST, Lane(0))[0], Stream { lane: Lane(0), origin: FAR });
+    assert!(world.server(head).unwrap().store().archived(stream) > 0);
+}
+
+#[test]
 fn retention_goes_on_through_a_split_and_takes_the_new_lanes_entries_too() {
     let mut shape = shape(&[3, 3]);
     shape.storage.retain_age = Some(SECOND);

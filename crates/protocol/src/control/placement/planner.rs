@@ -191,6 +191,7 @@ impl Planner {
                 }
                 AdminCommand::Forget(_)
                 | AdminCommand::Grow { .. }
+                | AdminCommand::ReadRegions
                 | AdminCommand::Retire(_)
                 | AdminCommand::Found
                 | AdminCommand::Join { .. }

@@ -144,23 +144,7 @@ impl Regions {
 impl Archivist {
     pub fn new(ctx: &NodeContext, log: &Log) -> Self {
         let lane = log.lane;
-        let uploads = |origin| {
-            let stream = Stream { lane, origin };
-            let due_through = uploadable_epoch(ctx, stream);
-            (
-                origin,
-                StreamUploads {
-                    stream,
-                    due_through,
-                    waiting_since: None,
-                    led_since: ctx.now,
-                    stage: ArchiveStage::Idle,
-                    retry_at: ctx.now,
-                    has_failed: false,
-                    was_replacing: false,
-                },
-            )
-        };
+        let uploads = |origin| (origin, StreamUploads::new(ctx, Stream { lane, origin }));
         Self {
             generation: ctx.tip(lane).position.generation,
             streams: ctx.setup.cluster.origins().map(uploads).collect(),
@@ -210,6 +194,9 @@ impl Archivist {
         if self.knocker.wants_survey {
             self.knocker.wants_survey = false;
             surveyor.hasten(log.lane);
+        }
+        for origin in ctx.setup.cluster.origins().skip(self.streams.len()) {
+            self.streams.insert(origin, StreamUploads::new(ctx, Stream { lane: log.lane, origin }));
         }
         let orders = std::mem::take(&mut self.orders);
         for uploads in self.streams.values_mut() {
@@ -340,6 +327,19 @@ impl Archivist {
 }
 
 impl StreamUploads {
+    fn new(ctx: &NodeContext, stream: Stream) -> Self {
+        Self {
+            stream,
+            due_through: uploadable_epoch(ctx, stream),
+            waiting_since: None,
+            led_since: ctx.now,
+            stage: ArchiveStage::Idle,
+            retry_at: ctx.now,
+            has_failed: false,
+            was_replacing: false,
+        }
+    }
+
     /// Commits an object that has been checked. Returns since when its records have waited.
     fn commit(&mut self, ctx: &NodeContext, log: &Log, builder: &mut RecordBuilder) -> Option<Time> {
         let ArchiveStage::Checked { upload, since, poll } = &mut self.stage else { return None };

@@ -70,6 +70,14 @@ impl EpochAdvancer {
         }
     }
 
+    pub fn add_origin(&mut self, origin: Origin) {
+        if self.remotes.iter().all(|remote| remote.origin() != origin) {
+            self.remotes.push(RemoteAdmissions::new(origin));
+        }
+        self.remote_topics.forget_check();
+        self.is_dirty = true;
+    }
+
     /// Returns whether the lane has only repeated itself while behind, and so has missed an epoch.
     pub fn handle_progress(&mut self, ctx: &NodeContext, lane: Lane, progress: &LaneProgress) -> bool {
         let Some(known) = self.lanes.get_mut(usize::from(lane.0)) else { return false };

@@ -1,0 +1,37 @@
+//! A cluster gains nodes, lanes and regions while it is under load, and no running node restarts.
+
+use sennit_lab::cluster::Fault;
+use sennit_wire::Origin;
+
+use crate::rig::{CENTRAL, EAST, Rig, View, all_shards};
+
+async fn two_small_regions() -> Rig {
+    let rig = Rig::three_regions(|plan| {
+        plan.regions.truncate(2);
+        (plan.nodes, plan.lanes) = (3, Some(3));
+    });
+    rig.await.loaded().await
+}
+
+async fn process_ids(rig: &Rig) -> Vec<u64> {
+    let views = [rig.view(EAST).await, rig.view(CENTRAL).await];
+    views.iter().flat_map(View::reports).map(|report| report.pid.into()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn a_region_is_added_under_load() {
+    let mut rig = two_small_regions().await;
+    let before = process_ids(&rig).await;
+    rig.apply(Fault::AddRegion { region: "south".into() });
+    rig.shell.run("admin found").await.succeeds();
+    let south = Origin(2);
+    rig.join(south).await;
+    rig.load(south, all_shards(), rig.options(south)).await;
+    for (from, to) in [(EAST, south), (south, EAST), (south, CENTRAL)] {
+        rig.flows(from, to).await;
+    }
+    rig.shell.run("status --wait 50").await.succeeds();
+    assert_eq!(process_ids(&rig).await, before);
+    rig.finish().await;
+}
