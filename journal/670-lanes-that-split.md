@@ -30,6 +30,10 @@ This entry is about the regions' part: how a lane comes to exist, and when its s
 - **Subscriptions take the latest admissions from any lane.** A child's skip would have been passed on as "there were none".
 - **A node with a dead neighbour can still place a lane.** The first placing asks every node whether it has the lane. That is needless for a lane that no split names, since it cannot have had an entry.
 
+## Wrong guesses
+
+**That a child's records from before its split need no care, since they have no entries.** "Admitted" had always meant "every region has had it whole". So a copy leapt over those records, and their origin trimmed them, and a range was then lost for good and `status` never healthy. Two of the first 200 seeds with splits found it. Now neither happens until the split's own epoch is admitted.
+
 ## Doubts
 
 A node that commits a split, and dies before any other hears of it, may return after the epoch lane was overruled without that split. It then tells clients of a split that never happened, until it finds that it has diverged.

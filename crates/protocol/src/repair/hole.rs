@@ -19,7 +19,8 @@ pub(crate) fn end_of_hole(ctx: &NodeContext, stream: Stream) -> Option<RangeIncl
     let first = Some(first.max(ctx.store.archived(stream) + 1)).filter(|first| *first <= last)?;
     let next = ctx.store.pieces(stream, last + 1..=last + 1).next();
     let bound = next.map_or(ctx.store.tip(stream).clock, |piece| piece.end.clock);
-    let is_admitted = bound <= Stamp::end_of(RemoteRegions::admitted_here(ctx)[stream.origin]);
+    let admitted = ctx.needed_epoch(stream, RemoteRegions::admitted_here(ctx)[stream.origin]);
+    let is_admitted = bound <= Stamp::end_of(admitted);
     let is_lost = || damage_at(ctx, stream, last).is_some();
     (!is_admitted && !is_lost()).then(|| first.max(last.saturating_sub(HOLE_STEP))..=last)
 }

@@ -348,8 +348,9 @@ fn is_level(ctx: &NodeContext, receiver: &MirrorReceiver) -> bool {
 }
 
 fn new_receiver(ctx: &mut NodeContext, stream: Stream, source: Source) -> MirrorReceiver {
-    // What is admitted is safe on the other replicas, and can be filled in later.
-    let after = Stamp::end_of(ctx.tip(stream.lane).deps[stream.origin]);
+    // What is admitted is safe on the other replicas, and can be filled in later. But no admission waited for a child's
+    // records from before its split (X2).
+    let after = Stamp::end_of(ctx.needed_epoch(stream, ctx.tip(stream.lane).deps[stream.origin]));
     let range = (ctx.store.tip(stream).position.index + 1, Index::MAX);
     MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: false }, source, range, after)
 }

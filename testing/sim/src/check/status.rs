@@ -233,7 +233,10 @@ impl StatusCheck {
             let admitted =
                 due.checked_sub(1).map(|last| world.checks.commits.records(local)[last].stream_state().deps);
             for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
-                if store.tip(stream).closed < admitted.map_or(Epoch(0), |links| links[stream.origin]) {
+                let admitted = admitted.map_or(Epoch(0), |links| links[stream.origin]);
+                // X2: it has no entry from before its origin's split.
+                let has_begun = world.layout().first_epoch(stream).is_some_and(|first| first <= admitted);
+                if has_begun && store.tip(stream).closed < admitted {
                     return Err(format!("n{node} lacks admitted epochs of {stream:?}"));
                 }
             }

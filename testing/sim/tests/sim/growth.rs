@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::{Start, Until};
+use sennit::{AppendError, Refused, Start, Until};
 use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{AppendId, Death, Party, Restores, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
@@ -47,6 +47,10 @@ fn append_everywhere(world: &mut World, count: usize) -> Vec<AppendId> {
 #[track_caller]
 fn assert_all_have(mut world: World, mut appends: Vec<AppendId>) {
     appends.extend(append_everywhere(&mut world, 16));
+    // The SDK would wait for room while it sends a moved shard's appends again. The simulator's clients give up at once.
+    appends.retain(|append| {
+        !matches!(world.result(*append), Some(Err(AppendError::Refused(Refused::NeverSent(_)))))
+    });
     appends.iter().for_each(|append| _ = world.await_append(*append).unwrap());
     world.await_health();
     appends.sort();
@@ -228,6 +232,27 @@ fn a_region_that_cannot_split_holds_up_nobody() {
     world.clear_filter();
     appends.push(late);
     assert_all_have(world, appends);
+}
+
+/// West begins to copy the new lanes long after it has admitted their first records, which have no entries.
+#[test]
+fn a_new_lanes_first_records_are_copied_and_kept_until_its_split_is_admitted() {
+    let mut shape = shape(&[3, 3]);
+    shape.storage.retain_age = Some(SECOND / 2);
+    let (mut world, _) = old_cluster(shape);
+    world.drop_messages(|it| {
+        it.shipment().is_some_and(|it| it.stream == Stream { lane: CHILD, origin: EAST })
+    });
+    order(&mut world, EAST, 3);
+    append_everywhere(&mut world, 200);
+    let trimmed = |world: &World| {
+        let head = world.server(world.replicas(EAST, CHILD)[0]).unwrap();
+        head.store().trim(Stream { lane: CHILD, origin: EAST }).index()
+    };
+    assert_eq!(trimmed(&world), 0);
+    world.clear_filter();
+    world.await_health();
+    world.run_until("a trim", |world| trimmed(world) > 0);
 }
 
 /// The entry that told of the split has been trimmed, and east has written to the new lanes since.

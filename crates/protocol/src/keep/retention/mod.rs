@@ -306,6 +306,10 @@ impl Trimmer {
             self.trim_limit(ctx, origin, shipped[origin], self.policy.in_force(ctx, shipped).as_ref()),
         );
         let stream = Stream { lane: self.lane, origin };
+        // T7: a region copies a child's first records only for the sake of the entries that follow them (X2).
+        if builder.layout().first_epoch(stream).is_none_or(|first| first > shipped[origin]) {
+            return;
+        }
         let before = ctx.store.trim(stream).through;
         // Another region's lost records hold nothing to keep if they have no entries.
         let is_empty = origin != ctx.setup.origin
