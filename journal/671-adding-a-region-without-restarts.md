@@ -16,4 +16,7 @@ The server then does what a restart would have changed: it makes mirrors for the
 | Watch the file, as for tokens | It was written first. But retention waits for every listed region, so merely copying a file would stop it, perhaps days before the founding. |
 | Send the region in the order, or in pongs | A node must still have the new file at its next start, or it refuses to run. The operator would find that out in an outage. |
 
+**Wrong guess:** that only what is made for each origin needed care. A restart also forgets what every region has admitted. Without that, a compaction in the next tenth of a second left tombstones which said that the new region had had their entries, and that region could then never read them.
+The seeds of lifetimes found it at once. They now tell two nodes in three of a new region, and restart the third.
+
 A client can reach only the regions that it was started with. So the gateways start their clients anew, and Kafka's coordinators ask the count of regions from the routes.

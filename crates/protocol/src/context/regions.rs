@@ -103,6 +103,11 @@ impl RemoteRegions {
         self.regions.iter().find(|(_, region)| has_node(region)).map(|(origin, _)| *origin)
     }
 
+    /// A region has been added, which has yet to get what the others have of any that is retired.
+    pub fn forget_agreements(&mut self) {
+        self.regions.values_mut().for_each(|region| region.agreed = None);
+    }
+
     pub fn record_disagreement(&mut self, region: Origin, about: Option<Origin>) {
         self.regions.entry(region).or_default().disagrees_about = about;
     }

@@ -266,6 +266,7 @@ impl Server {
         ctx.store.set_regions(count);
         ctx.flow.disk_quota = DiskQuota::new(ctx.flow.disk_quota.baseline, count);
         ctx.update_disk_quota();
+        ctx.known.regions.forget_agreements();
         ctx.known.remembered.is_stale = true;
         self.mirrors.add_origin(ctx, Origin(count - 1));
         self.region.add_origin(&self.ctx, epoch_lane_mut(&self.ctx, &mut self.replicas), Origin(count - 1));

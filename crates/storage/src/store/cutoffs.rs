@@ -76,7 +76,8 @@ impl Store {
 
     /// Says how many regions [`Self::maintain`] is told about.
     pub fn set_regions(&mut self, regions: u8) {
-        self.retention.regions = regions;
+        // T4: a tombstone says that all of so many regions have had its entries.
+        (self.retention.regions, self.catalog.shipped) = (regions, EpochVector::default());
     }
 
     /// Takes on what the stream's lane has committed.
