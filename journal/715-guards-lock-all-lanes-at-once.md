@@ -45,3 +45,8 @@ Their appends took 3.9/5.9 in place of 3.7/6.7, and delivery 8.6/12.0 in place o
 
 Three scripts in `tests/conditional.rs`, and a search of the model in which two attempts each win one lane. A timeout hides a deadlock from a seed with faults, so one seed in eight also races for tags
 in a healthy world, where every append must end within 350 ms. Patch 715 lets a first proposal wait.
+
+## What the timing costs
+
+On three real nodes, with six clients that made only guarded appends to two lanes, the median rose from about 17 to 19 ms in each of six pairs of runs.
+The likely cause is that such a client now aims at an interval's start, while proposals leave at its turn. Aiming those appends at the turn would take a second packet, and was not tried.

@@ -19,3 +19,17 @@ The room is bounded by what a checkpoint may encode, which is 1 MiB for a table:
 Beyond the bound, the share of uses that open a row rises gradually. The room fades by uses and not by time, so a lane that goes idle keeps its rows open.
 
 A table that is decoded gets the room that its open rows take. Without that, its first change would close them all in one step.
+
+## Figures
+
+µs of the three engines' threads for each entry, with three lanes, on four cores of a busy VM. Each is one run, sampled for 4 s, and equal runs differ by up to a quarter. "After" also has [716](716-a-guarded-agreement-allocates-little.md).
+
+| | Before | After |
+|---|--:|--:|
+| 2,000 even shards, 100,000 a second | 6.8 | 6.6 |
+| 20,000 | 15.1 | 7.0 |
+| 600 clients, 15,000 a second | | 36 |
+| 6,000 | 50 | 42 |
+
+All of the servers' threads took 1.22 cores with 600 clients, and 1.61 with 6,000. That is a third more, where the aim is a quarter. Most of the difference is outside the engines.
+The machine's limit of open files allowed no run with 10,000 clients. A checkpoint's pause was bounded in bytes, and was not timed.
