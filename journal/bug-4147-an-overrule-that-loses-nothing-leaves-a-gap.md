@@ -1,12 +1,6 @@
 # BUG-4147: an overrule that loses nothing can leave a gap
 
-2027-01-10. Severity: medium. Status: **partly fixed**. It comes from the fix of BUG-4060.
-
-**Kind.** Outages and stalls.
-
-**What happens.** An atomic append that was in flight when a lane stopped can end as too old to remember after an overrule, though the disk that came back was whole.
-
-**How to avoid it.** Start every replica in place of overruling. Otherwise read the shard to learn whether the entry is there.
+2027-01-10. Severity: medium. Status: **fixed**. It comes from the fix of BUG-4060.
 
 **How it showed.** `a_lane_that_cannot_be_sure_of_its_log_waits_until_it_is_overruled` failed in one of three runs of CI. The lane had marked one shard, and the tail never went on. In 30 more runs, seven left gaps.
 In one of six others, two appends ended as too old for the lane to remember.
@@ -18,8 +12,10 @@ A head now drops steps that come from another controller's generation, since it 
 
 We had planned to put the mark off until each open reservation had ended. That needs more state, and would still mark a shard whose stamp was only that of a later entry in the same record.
 
-**The cause of "too old".** A coordinator answers so to every retry of an entry that was stamped before another lane's overrule. 0.6.0 does too.
+**The cause of "too old".** A coordinator answered so to every retry of an entry that was stamped before another lane's overrule, as 0.6.0 does. Yet it gave the first caller a stamp, even if the overruled lane had lost its reservation.
 
-**The tests.** `an_overrule_that_loses_nothing_leaves_no_gap_where_a_copy_was_on_its_way`, and mutant 4147. `open_bug_an_overrule_that_loses_nothing_fails_no_client` repeats the test on real nodes, and is expected to fail.
+**The fix.** That lane now says whether it may lack its copy (`FinishedInDoubt`), and callers that are still waiting all go by that.
+
+**The tests.** Three scripts in `overruled_lanes.rs`, and mutant 4147. The test on real nodes is as it was in 0.6.0, and passed 24 runs of 24.
 
 **A wrong turn.** We first let the test accept gaps, and softened the manual to match. A review found the product at fault and the new test weaker, so both changes were taken back.

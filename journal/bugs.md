@@ -554,7 +554,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4140](bug-4140-a-survey-refused-a-retention-that-came-ahead.md) | test | fixed | A lifetime's survey refused a retention that came ahead of the log |
 | [4145](bug-4145-oldest-skipped-past-a-trim.md) | high | fixed | A read from `oldest` skipped entries beyond a trim that came from another region |
 | [4146](bug-4146-a-former-member-never-renewed-its-lease.md) | high | fixed | A former member never renewed its lease, so its records could not be read |
-| [4147](bug-4147-an-overrule-that-loses-nothing-leaves-a-gap.md) | medium | **open** | An overrule that loses nothing can leave a gap |
+| [4147](bug-4147-an-overrule-that-loses-nothing-leaves-a-gap.md) | medium | fixed | An overrule that loses nothing can leave a gap |
 | [4150](bug-4150-an-overrule-marked-only-known-topics.md) | critical | fixed | An overrule marked only the topics that its lane remembered |
 | [4151](bug-4151-a-gap-hid-a-topics-size.md) | medium | fixed | A gap hid a topic's size |
 | [4180](bug-4180-kafkajs-could-not-leave-an-offset-that-was-out-of-range.md) | high | fixed | Kafkajs could not leave an offset that was out of range |

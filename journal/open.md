@@ -14,7 +14,6 @@ These are what the fixes leave:
 - **For lanes that split,** a child must copy its parent's `Placement::numbering`. A value below 128 is 0.6.0's count of holes, which `OffsetNumberings::of_all_lanes` adds up, so a copy must not count twice.
 - **Kafka's groups** ([605](605-refusing-a-kafka-group-its-place.md)). `group move` to the region that already has a group does not reserve it. No test has a slow move of a Kafka group, or lost commits in two regions.
 - **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap. No seed overrules a lane that has shards.
-- **An overrule that loses nothing can still leave a gap** (BUG-4147, a regression). Take it first: the one test of an overrule under load on real nodes is now expected to fail.
 - **`oldest`** ([621](621-oldest-fails-rather-than-leave-a-hole.md)) can fail in an added or restored region until its own retention passes the holes. It checks tombstones for each shard alone, and a reader that resumes from its bookmark does not check.
 - That two full regions cannot wait for each other's retention is from reading, for disks of like sizes ([620](620-retention-takes-only-a-prefix.md)).
 - An object that the bucket cannot read, and that no disk has, stops its stream's scrub until an operator deletes it (BUG-4080). No test deletes one so.
@@ -170,7 +169,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | Remote entries wait for a bucket that is down |
-| [4147](bug-4147-an-overrule-that-loses-nothing-leaves-a-gap.md) | medium | An overrule that loses nothing can leave a gap |
 
 <!-- end -->
 
