@@ -91,8 +91,7 @@ impl Topic {
             Self::Delete { name, .. } => client.delete_topic(&name).await?,
             Self::List { json } => client.topics().await?.iter().for_each(|topic| print(topic, json)),
             Self::Describe { name, key, json } => {
-                let (topic, layout) =
-                    (client.topic(&name).await?, client.cluster().layout().of(client.origin()));
+                let (topic, layout) = (client.topic(&name).await?, client.layout());
                 let lanes: Vec<_> = topic.shards().map(|shard| layout.lane_of(shard)).collect();
                 let location = key.map(|key| topic.locate(key.as_bytes()));
                 let key_shard = location.as_ref().map(|it| client.shard_name(it.here));

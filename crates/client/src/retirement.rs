@@ -13,7 +13,9 @@
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use sennit_wire::{AdminCommand, Cluster, Epoch, EpochVector, Origin, RegionReport, ReplicaReport, Report};
+use sennit_wire::{
+    AdminCommand, Cluster, Epoch, EpochVector, Lane, Origin, RegionReport, ReplicaReport, Report,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::{RunAdminCommand, region_name};
@@ -293,6 +295,14 @@ impl<'a> Survey<'a> {
         admitted
     }
 
+    /// X2: the lanes in which the region is known to have written.
+    fn lanes(&self) -> impl Iterator<Item = Lane> {
+        let reports = self.survivors.iter().chain([&self.region]).flat_map(|it| self.of(*it));
+        let splits = reports.flat_map(|it| it.routes.splits.iter()).collect();
+        let layout = self.cluster.layout().with_splits(&splits).of(self.region);
+        layout.lanes_in_use().chain([layout.epoch_lane()])
+    }
+
     fn is_drained(&self) -> bool {
         let admitted = self.admitted_by_all();
         let is_shipped = |it: &ReplicaReport| it.final_epoch.is_some_and(|it| it <= admitted[self.region]);
@@ -303,8 +313,7 @@ impl<'a> Survey<'a> {
             copies
                 .all(|it| Epoch::min(it.tip.newest_entry, replica.tip.deps[it.origin]) <= admitted[it.origin])
         };
-        self.cluster.layout().all_lanes().all(is_lane_drained)
-            && self.replicas(self.region).all(has_passed_on)
+        self.lanes().all(is_lane_drained) && self.replicas(self.region).all(has_passed_on)
     }
 
     /// The time up to which some survivor has every lane of the region. Each lane writes a record in each epoch.
@@ -315,7 +324,7 @@ impl<'a> Survey<'a> {
             let copies = replicas.flat_map(|it| &it.copies).filter(|it| it.origin == self.region);
             copies.map(|it| it.tip.wall_ms).max().filter(|it| *it > 0)
         };
-        let wall_ms = self.cluster.layout().all_lanes().map(newest_ms).min()??;
+        let wall_ms = self.lanes().map(newest_ms).min()??;
         Some(SystemTime::UNIX_EPOCH + Duration::from_millis(wall_ms))
     }
 }

@@ -107,12 +107,15 @@ impl Append {
     }
 }
 
-/// How keys chose an append's shards.
+/// How keys chose an append's shards, and how those chose its lane.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Placing {
     /// The [fence](crate::StreamState::fence) as of which its client places keys. A lane that has a later one refuses it,
     /// unless it is a repeat (K4). None if the client has never placed a key.
     pub fence: Option<Epoch>,
+    /// [That](crate::Layout::added_lanes) of the layout by which its client chose its lane. A lane that has more refuses it in the same
+    /// way, and one that has fewer makes it wait (X1).
+    pub added_lanes: u16,
     /// Its client would refuse it, and has sent it only in case it is a repeat. If it is none, it counts as outdated.
     pub is_only_for_repeat: bool,
     /// Its client may have to send an earlier batch again. So that this one cannot pass that, it is refused as
@@ -367,6 +370,8 @@ pub struct WriterState {
     pub overruled_ms: u64,
     /// A stamp above everything that earlier incarnations appended through this lane.
     pub fence: Stamp,
+    /// The lane's newest [fence](crate::StreamState::fence) by then.
+    pub regions_fence: Epoch,
 }
 
 /// Adds an entry to a [`Body::Batch`].

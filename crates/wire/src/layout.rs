@@ -111,7 +111,7 @@ impl Layout {
     /// The layout by which this origin appends while it uses so many lanes beyond the founding ones.
     #[inline]
     pub fn with_added_lanes(self, count: u16) -> Self {
-        Self { used: self.lanes.saturating_add(count).min(self.known), ..self }
+        Self { used: self.lanes.saturating_add(count).min(self.max_lanes()), ..self }
     }
 
     /// How many lanes [`Self::lane_of`] uses beyond the founding ones.
@@ -248,9 +248,14 @@ impl Layout {
         if self.used == self.lanes {
             return self.founding_lane(shard);
         }
+        self.lane_in_slot(self.slot_of(Self::place(shard)))
+    }
+
+    #[inline]
+    fn slot_of(&self, place: u64) -> u16 {
         let half = self.doubling_within(self.used);
-        let slot = (Self::place(shard) % (2 * u64::from(half))) as u16;
-        self.lane_in_slot(if slot < self.used { slot } else { slot - half })
+        let slot = (place % (2 * u64::from(half))) as u16;
+        if slot < self.used { slot } else { slot - half }
     }
 
     /// The lane that has the shard's entry with this stamp, in the stream of the stamp's origin.
@@ -350,7 +355,7 @@ impl Layout {
         ascending: &[Shard],
     ) -> Lane {
         match (key, tagging.and_then(|tagging| tagging.lanes(*self).max())) {
-            (Some(key), _) => self.home(key.hash.0),
+            (Some(key), _) => self.home_of_key(key),
             (None, Some(highest)) => highest,
             (None, None) => {
                 self.lane_of(ascending[(writer.key % ascending.len().min(MAX_ATOMIC_SHARDS) as u64) as usize])
@@ -365,7 +370,14 @@ impl Layout {
         usize::from(rank) % replicas.max(1)
     }
 
-    /// The lane that hands out a named writer's incarnations, or that remembers an idempotency key. It is a founding lane.
+    /// The lane that remembers an idempotency key. It goes by the layout at the key's date, so no split moves a key.
+    pub fn home_of_key(&self, key: Key) -> Lane {
+        let date = if key.is_undated { Epoch(0) } else { key.since.epoch() };
+        let slot = self.as_of(date).slot_of(key.hash.0);
+        Lane(slot + u16::from(slot >= self.lanes))
+    }
+
+    /// The lane that hands out a named writer's incarnations. It is a founding lane.
     pub fn home(&self, hash: u64) -> Lane {
         Lane((hash % u64::from(self.lanes)) as u16)
     }
@@ -507,6 +519,23 @@ mod tests {
         assert!(layout.data_lanes().eq([0, 1, 3, 4, 5].map(Lane)));
         assert!(layout.as_of(Epoch(10)).lanes_in_use().eq([0, 1, 3].map(Lane)));
         assert_eq!((layout.epoch_lane(), layout.lane_count()), (Lane(2), 6));
+    }
+
+    #[test]
+    fn a_key_keeps_the_lane_that_it_had_at_its_date() {
+        let (layout, founding) = (grown(1), Layout::new(100, 3, 1));
+        let homes = |epoch, is_undated| {
+            let key = move |hash| Key { hash: (hash, 0), since: Stamp::start_of(Epoch(epoch)), is_undated };
+            (0..24).map(move |hash| layout.home_of_key(key(hash)))
+        };
+        assert!(homes(9, false).chain(homes(20, true)).eq((0..48).map(|hash| founding.home(hash))));
+        for epoch in [10, 20] {
+            assert!(
+                BTreeSet::from_iter(homes(epoch, false))
+                    .into_iter()
+                    .eq(layout.as_of(Epoch(epoch)).lanes_in_use())
+            );
+        }
     }
 
     #[test]

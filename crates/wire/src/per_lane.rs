@@ -19,6 +19,13 @@ impl<T> PerLane<T> {
         self.0.get_mut(usize::from(lane.0))?.as_mut()
     }
 
+    /// The lane's item, which is made if there is none.
+    pub fn get_or_insert_with(&mut self, lane: Lane, make: impl FnOnce() -> T) -> &mut T {
+        let place = usize::from(lane.0);
+        self.0.resize_with(self.0.len().max(place + 1), || None);
+        self.0[place].get_or_insert_with(make)
+    }
+
     /// In ascending order of lane, as are the other iterators.
     pub fn iter(&self) -> impl Iterator<Item = (Lane, &T)> {
         self.0.iter().zip(0..).filter_map(|(item, lane)| Some((Lane(lane), item.as_ref()?)))

@@ -273,6 +273,8 @@ pub enum Response {
         id: u64,
         /// In order of lane.
         lanes: Vec<LaneClock>,
+        /// As in [`Routes`].
+        fence: crate::Epoch,
     },
     /// How many shards of deleted topics the node knows of. It is sent on connecting, and whenever it rises.
     /// The same goes for the region's newest [fence](crate::StreamState::fence).
@@ -448,6 +450,8 @@ pub struct Routes {
     /// Every region's, as far as the node knows. They do not depend on `version`. A node sends new ones before anything
     /// that it has committed since (X4).
     pub splits: crate::Splits,
+    /// The newest [fence](crate::StreamState::fence) that the node has committed. `splits` has all that the region had logged by then.
+    pub fence: crate::Epoch,
     /// How many data lanes the region has been asked to grow to. Zero if it has never been asked.
     pub wanted_lanes: u16,
     /// How many data lanes have opened in the region, whether or not they have shards yet.

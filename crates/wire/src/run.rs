@@ -87,9 +87,11 @@ impl RecordSequence {
 }
 
 /// The offset of a run's first entry, as far as its head has counted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
 pub struct RunOffset {
     pub counted: u64,
     /// These origins' entries on the shard come before the run too, through these epochs.
     pub rest: EpochVector,
+    /// The same for entries that are in the lanes which had the shard before the run's. These origins add no more there.
+    pub in_ancestors: EpochVector,
 }

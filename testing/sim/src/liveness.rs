@@ -83,7 +83,10 @@ fn probe(world: &mut World, faults: &Faults) -> Vec<(u32, AppendId)> {
     let mut wanted: Vec<(SessionId, u32)> = Vec::new();
     for client in clients {
         let session = world.new_session_on(client);
-        wanted.extend((0..world.cluster.lanes.into()).map(|shard| (session, shard)));
+        wanted.extend(
+            (0..world.cluster.shards.min(world.layout().data_lane_count() as u32))
+                .map(|shard| (session, shard)),
+        );
     }
     let mut probes = Vec::new();
     for tries in 1.. {

@@ -17,7 +17,7 @@ use sennit::{
 };
 use sennit_wire::{Origin, TopicId};
 
-use crate::faults::{Fault, Faults};
+use crate::faults::{Fault, Faults, Growth};
 use crate::liveness::attend;
 use crate::rng::{RngExt, ms};
 use crate::turns::Turns;
@@ -291,6 +291,7 @@ impl Reshapes {
         let mut this = Self { random, world, faults, books: Rc::default() };
         let tasks =
             Vec::from_iter(this.world.regions().into_iter().flat_map(|region| this.start_programs(region)));
+        Growth::of(seed).iter_mut().for_each(|growth| growth.plan(&this.world, &mut this.faults, LENGTH, 3));
         this.run_faults();
         this.books.borrow().turns.close();
         this.outwait(|_| {

@@ -14,7 +14,7 @@ use sennit_wire::Time;
 use crate::burst::{self, Burst};
 use crate::check::flow::Flow;
 use crate::cuts::Cuts;
-use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
+use crate::faults::{BucketFaults, Fault, Faults, Growth, Operator, Recipe, Roaming};
 use crate::heals::Heals;
 use crate::policy::PolicyChanges;
 use crate::refill::Refill;
@@ -141,6 +141,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     workload.topics = TopicWork::of(seed, trims.as_mut().map(TrimWork::retentions));
     workload.trims = trims;
     let mut faults = Faults::new(&world, random.fork(), mix, length);
+    Growth::of(seed).iter_mut().for_each(|growth| growth.plan(&world, &mut faults, length, 2));
     if is_roaming {
         faults.begin_roaming(&mut world);
     }

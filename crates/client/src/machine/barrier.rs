@@ -79,12 +79,20 @@ impl ClientCore {
         let is_lane_down = self.view.layout.data_lanes().any(|lane| self.view.head(lane).is_none());
         let ask_at = if is_lane_down { now } else { now + PATIENCE };
         let new_epoch = NewEpoch { ask_at, call: None, first_seen: None };
-        Some((self.begin(now, Barrier { stage: Stage::Unasked, new_epoch }), completion))
+        Some((
+            self.begin(
+                now,
+                Barrier { stage: Stage::Unasked, lanes: self.view.layout.lane_count(), new_epoch },
+            ),
+            completion,
+        ))
     }
 }
 
 struct Barrier {
     stage: Stage,
+    /// How many lanes the stage knows of.
+    lanes: usize,
     new_epoch: NewEpoch,
 }
 
@@ -113,6 +121,9 @@ impl Barrier {
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, AppendError> {
         if let Some(outage) = ctx.view.outage {
             return Err(AppendError::Refused(Refused::Outage(outage)));
+        }
+        if self.lanes != ctx.view.layout.lane_count() {
+            (self.stage, self.lanes) = (Stage::Unasked, ctx.view.layout.lane_count());
         }
         Ok(self.stage.step(ctx)? || self.new_epoch.step(ctx)?)
     }

@@ -313,6 +313,13 @@ impl Calls {
         Some(answer)
     }
 
+    /// Ends one cursor, and leaves its owner's others.
+    pub fn cancel(&mut self, id: CallId, view: &mut View) {
+        self.subscriptions.leave(id);
+        self.stop_reading(id, view);
+        self.forget(id);
+    }
+
     /// Ends a call that is not a read. A later answer is ignored.
     pub fn forget(&mut self, id: CallId) {
         if let Some(owner) = self.calls.remove(&id).and_then(|call| self.owners.get_mut(&call.mailbox)) {

@@ -87,7 +87,7 @@ impl Follow {
         // Until a node has spoken, there may be regions that the cluster file does not list.
         let unknown = |origin: Origin| view.has_pong && origin.0 >= view.origins;
         let is_impossible = |origin, stamp: Stamp, lane| {
-            stamp.origin() != origin || unknown(origin) || !view.layout.has_lane(lane)
+            stamp.origin() != origin || unknown(origin) || !view.may_have_lane(lane)
         };
         let seen = self.context.seen.iter().map(|(origin, stamp)| (origin, stamp, stamp.lane()));
         let claimed = self.claims.iter().map(|it| (it.stamp.origin(), it.stamp, it.anchor.lane));
@@ -179,7 +179,7 @@ impl Follow {
         let (mut known, mut hearsay) = (SignedPositions::default(), SignedPositions::default());
         for (origin, commit) in self.context.signed.iter() {
             let Anchor { lane, position } = commit.record;
-            if origin.0 >= view.origins || !view.layout.has_lane(lane) {
+            if origin.0 >= view.origins || !view.may_have_lane(lane) {
                 continue;
             }
             match view.signed_commits.furthest(lane) {

@@ -33,6 +33,7 @@ mod regions;
 mod session;
 mod shared_ends;
 mod signed_commits;
+mod splits;
 mod subscriptions;
 mod topic;
 mod topic_change;
@@ -49,8 +50,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Cluster, NodeId, NodeInfo, Origin, Outage, ReadAnswer, Receipt, Refusal, RegionUuid, Request,
-    Response, Routes, ShardRanges, Stamp, Time,
+    Anchor, Cluster, Layout, NodeId, NodeInfo, Origin, Outage, ReadAnswer, Receipt, Refusal, RegionUuid,
+    Request, Response, Routes, ShardRanges, Stamp, Time,
 };
 
 pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
@@ -167,6 +168,11 @@ impl ClientCore {
         self.view.reach(node).is_open()
     }
 
+    /// With the splits that the client has heard of.
+    pub fn layout(&self) -> Layout {
+        self.view.layout
+    }
+
     pub(crate) fn max_entry_bytes(&self) -> u32 {
         self.view.layout.max_entry_bytes
     }
@@ -189,6 +195,7 @@ impl ClientCore {
                 self.handle_pong(now, from, clock, region_uuid, is_current)
             }
             _ if view.reach(from) == Reach::Recreated => {}
+            _ if view.is_beyond_known_splits(&response) => {}
             Response::Challenge(number) => view.outbox.push_back((from, Request::Echo(number))),
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
             Response::Receipt { lane, id, receipt, position, timing, parts, signature, lag_ms } => {
@@ -234,7 +241,7 @@ impl ClientCore {
             }
             Response::TopicNews { deleted_shards, fence } => {
                 view.topics.hear_of_deletions(deleted_shards);
-                view.topics.hear_of_fence(fence);
+                view.topics.hear_of_fence(fence.min(view.splits_known_to));
                 self.check_topics(now);
             }
             Response::Topics { id, .. } => {
@@ -344,7 +351,9 @@ impl ClientCore {
 
     fn reroute(&mut self, now: Time) {
         let (incarnation, numbering) = (self.view.routes.version.0, self.view.routes.numberings.newest());
-        for lane in self.view.reroute() {
+        let moved = self.view.reroute();
+        self.follow_splits(now, self.view.routes.version.0 != incarnation);
+        for lane in moved {
             self.appends.resend(now, lane);
             self.calls.reroute(now, lane, &mut self.view);
         }

@@ -11,7 +11,7 @@ pub(crate) fn offset_scope<'a>(
     sets: &[ShardSet],
     topics: impl IntoIterator<Item = &'a Topic>,
 ) -> OffsetScope {
-    let lane = if let [ShardSet::One(shard)] = sets { Some(layout.lane_of(*shard)) } else { None };
+    let lane = if let [ShardSet::One(shard)] = sets { Some(layout.founding_lane(*shard)) } else { None };
     let has_numbered_shards = sets.iter().any(|set| set.range().0.topic().is_none());
     let mut scope = OffsetScope { lane, has_numbered_shards, ..OffsetScope::default() };
     for topic in topics {

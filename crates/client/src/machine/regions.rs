@@ -38,6 +38,8 @@ pub struct HearFromRegions {
     began_at: Option<Time>,
     /// For each region that has answered, the newest epoch in which it had an entry by then.
     answers: BTreeMap<Origin, Epoch>,
+    /// How many splits the client knew of as it took those. Another shows more streams to be heard from.
+    splits: usize,
     heard: Vec<Origin>,
     /// It needs no word from these, unless they must answer for a retired region.
     spared: Vec<Origin>,
@@ -94,6 +96,7 @@ impl HearFromRegions {
             until_ms,
             began_at: None,
             answers,
+            splits: 0,
             heard,
             spared,
             retired,
@@ -156,6 +159,14 @@ impl HearFromRegions {
     }
 
     fn handle_reports(&mut self, reports: &[Report], view: &View) {
+        if self.splits != view.layout.splits().len() {
+            self.splits = view.layout.splits().len();
+            self.answers.clear();
+        }
+        // The client's routes are late.
+        if reports.iter().any(|it| it.routes.fence > view.splits_known_to) {
+            return;
+        }
         self.retired = (0..view.origins).map(Origin).filter(|origin| is_retired(reports, *origin)).collect();
         if self.since.is_some() && self.retired.iter().any(|origin| self.is_awaited(*origin, view)) {
             self.spared.clear();
@@ -180,7 +191,7 @@ impl HearFromRegions {
             let whole = copies.filter(|it| it.origin == origin && it.tip.closed >= newest);
             whole.map(|it| it.tip.newest_entry).fold(newest, Epoch::min)
         };
-        let needed = view.layout.all_lanes().map(last_entry_of).max().unwrap_or(newest);
+        let needed = lanes_by(view, origin, newest).map(last_entry_of).max().unwrap_or(newest);
         self.awaited(view).iter().all(|it| self.retired.contains(it))
             && is_admitted(reports, view, origin, needed)
     }
@@ -192,13 +203,19 @@ impl HearFromRegions {
             let is_answer = |it: &&CopyReport| it.origin == origin && it.tip.deps[view.origin] >= since;
             copies.filter(is_answer).map(|it| it.tip.newest_entry).min()
         };
-        let newest =
-            view.layout.all_lanes().try_fold(Epoch(0), |newest, lane| Some(answer_of(lane)?.max(newest)));
+        let newest = lanes_by(view, origin, Epoch(u64::MAX))
+            .try_fold(Epoch(0), |newest, lane| Some(answer_of(lane)?.max(newest)));
         if let Some(newest) = newest {
             self.answers.entry(origin).or_insert(newest);
         }
         self.answers.get(&origin).is_some_and(|newest| is_admitted(reports, view, origin, *newest))
     }
+}
+
+/// X2: the lanes in which an origin had begun to write by an epoch.
+fn lanes_by(view: &View, origin: Origin, epoch: Epoch) -> impl Iterator<Item = Lane> {
+    let layout = view.layout.of(origin).as_of(epoch);
+    layout.lanes_in_use().chain([layout.epoch_lane()])
 }
 
 fn replicas(reports: &[Report], lane: Lane) -> impl Iterator<Item = &ReplicaReport> {

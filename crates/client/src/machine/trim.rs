@@ -25,6 +25,8 @@ pub struct TrimShards {
     before: Bookmark,
     /// The shards of each of this region's lanes, with their places. Empty until the first poll.
     lanes: BTreeMap<Lane, Vec<(Shard, PerOrigin<Stamp>)>>,
+    /// How many lanes there were to choose those from.
+    lane_count: usize,
     /// How far some shards may be erased. The others may be up to their places.
     erasable: BTreeMap<Shard, PerOrigin<Stamp>>,
     stage: TrimStage,
@@ -54,6 +56,7 @@ impl TrimShards {
             shards,
             before,
             lanes: BTreeMap::new(),
+            lane_count: 0,
             erasable: BTreeMap::new(),
             stage,
         }
@@ -69,6 +72,7 @@ impl TrimShards {
     }
 
     fn prepare(&mut self, view: &View) -> Result<(), TrimError> {
+        (self.lanes, self.lane_count) = (BTreeMap::new(), view.layout.lane_count());
         let parts = self.before.parts();
         for &shard in self.shards.as_ref().ok_or(TrimError::ByKey)? {
             view.layout.check_entry(shard, &[])?;
@@ -105,8 +109,13 @@ impl TrimShards {
 
     /// Gives the region's end, once, when all has been checked.
     fn check(&mut self, ctx: &mut OpContext) -> Result<Option<PerOrigin<Stamp>>, TrimError> {
-        if self.lanes.is_empty() {
+        // A split from beyond the end that it has found has nothing to trim.
+        if self.lane_count != ctx.view.layout.lane_count() && !matches!(self.stage, TrimStage::Trimming(_)) {
             self.prepare(ctx.view)?;
+            if let TrimStage::FindingEnd(_) = self.stage {
+                ctx.cancel_all();
+                self.stage = TrimStage::Probing(Vec::new());
+            }
         }
         if let Some(outage) = ctx.view.outage {
             return Err(TrimError::Outage(outage));
@@ -230,6 +239,7 @@ impl Operation for PlanTrim {
         let end = self.0.check(ctx).transpose()?;
         let mut shards = Vec::from_iter(self.0.lanes.values().flatten().copied());
         shards.sort_unstable_by_key(|(shard, _)| *shard);
+        shards.dedup_by_key(|(shard, _)| *shard);
         Some(end.map(|end| (self.0.cutoffs(&shards, &end), end)))
     }
 
@@ -243,6 +253,8 @@ impl Operation for PlanTrim {
 pub(crate) struct FindTrimmed {
     trimmed: Bookmark,
     lanes: Vec<(Lane, Selection)>,
+    /// How many lanes there were to choose those from.
+    lane_count: usize,
     find: FindCutoffs,
 }
 
@@ -252,12 +264,14 @@ impl FindTrimmed {
         Self {
             trimmed: Bookmark::new(of.cluster, beginning),
             lanes: Vec::new(),
+            lane_count: 0,
             find: FindCutoffs::default(),
         }
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Bookmark>, ReadError> {
-        if self.lanes.is_empty() {
+        if self.lane_count != ctx.view.layout.lane_count() {
+            self.lane_count = ctx.view.layout.lane_count();
             // Whoever saves a snapshot chooses its ranges, so they may have far more shards than exist.
             let shards = self.trimmed.shards.iter().flat_map(|(first, last)| first.0..=last.0);
             let shards = Vec::from_iter(shards.take(MAX_SHARDS_TO_FIND + 1).map(|it| Shard(it).into()));

@@ -321,7 +321,7 @@ impl<'a> Search<'a> {
         offset: u64,
     ) -> Result<Option<Place>, ReadError> {
         let Some(first) = self.offset_at(*low).await? else { return Ok(None) };
-        let (layout, mut streams) = (self.client.cluster().layout(), BTreeMap::<Stream, Vec<Shard>>::new());
+        let (layout, mut streams) = (self.client.layout(), BTreeMap::<Stream, Vec<Shard>>::new());
         for (origin, _) in high.iter().filter(|(origin, stamp)| *stamp > low[*origin]) {
             for &shard in self.shards {
                 layout.streams_of(shard, origin).for_each(|it| streams.entry(it).or_default().push(shard));

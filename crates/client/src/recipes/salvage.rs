@@ -19,7 +19,10 @@ impl Session {
         let mut start = self.trimmed(&end).await?.lowest_place();
         after.iter().for_each(|after| start.merge(&after.lowest_place()));
         for (origin, until) in end.lowest_place().iter().filter(|(origin, until)| *until > start[*origin]) {
-            for stream in client.cluster().layout().streams_of(shard, origin) {
+            let layout = client.layout();
+            for stream in
+                layout.streams_of(shard, origin).filter(|it| layout.first_epoch(*it) <= Some(until.epoch()))
+            {
                 entries.extend(
                     client.shared().run(Salvage::new(stream, shard, start[origin], until, passing)).await?,
                 );

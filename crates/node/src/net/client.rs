@@ -480,7 +480,7 @@ impl ClientConnection {
 /// A client may have sent its entry under a higher limit than this node's. It must get a refusal, and not be cut off.
 fn max_request_bytes(layout: Layout) -> usize {
     let largest = MAX_BATCH_BYTES.max(LARGEST_ENTRY_BYTES as usize);
-    largest + FRAME_SLACK_BYTES + layout.all_lanes().count() * SIGNED_COMMIT_BYTES
+    largest + FRAME_SLACK_BYTES + (usize::from(layout.max_lanes()) + 1) * SIGNED_COMMIT_BYTES
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use sennit_wire::{
 };
 
 use super::atomic::AtomicMessages;
+use super::handover::{HandoverPage, HandoverQuery};
 use super::retention::{HeadTime, Horizons, Usage};
 use crate::state::{Admission, ControllerEpoch, KEPT_ADMISSIONS, RaisedTopic, RegionUuids, Tally};
 
@@ -90,6 +91,10 @@ pub enum HeadMessage {
     },
     /// The answer.
     Totals(Box<TotalsPage>),
+    /// From a lane that a split has added, to its parent.
+    HandoverQuery(HandoverQuery),
+    /// The answer.
+    Handover(Box<HandoverPage>),
 }
 
 /// A lane's committed totals of one stream, for some shards from `from` on.

@@ -6,6 +6,7 @@ mod archive;
 mod atomic;
 mod controller;
 mod detour;
+mod handover;
 mod head;
 mod history;
 mod io;
@@ -29,6 +30,8 @@ pub(crate) use self::controller::{
     ReplicaStatus, SyncTime, Vitals, Work,
 };
 pub use self::detour::{Detour, DetourMessage};
+pub use self::handover::{HandoverPage, HandoverQuery};
+pub(crate) use self::handover::{HandoverPlace, HandoverRows};
 pub use self::head::HeadMessage;
 pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, LaneTopics, TotalsPage};
 pub use self::history::HistoryMessage;

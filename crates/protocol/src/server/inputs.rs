@@ -304,9 +304,10 @@ impl Server {
                 });
                 self.reads.read(ctx, from, principal, *read, is_serving);
             }
-            Request::Clocks { id } => {
-                ctx.respond(from, Response::Clocks { id, lanes: lane_clocks(ctx, &self.replicas) })
-            }
+            Request::Clocks { id } => ctx.respond(
+                from,
+                Response::Clocks { id, lanes: lane_clocks(ctx, &self.replicas), fence: ctx.known.fence },
+            ),
             Request::Subscribe(request) => {
                 self.subscriptions.subscribe(ctx, &self.replicas, from, principal, *request)
             }

@@ -1,6 +1,6 @@
 //! How a running server comes to have more lanes. [`crate::region::epoch`] decides the splits.
 
-use sennit_wire::{Lane, Response, Split};
+use sennit_wire::{Epoch, Lane, Response, Split};
 
 use super::Server;
 use crate::lane::replica::Replica;
@@ -13,11 +13,13 @@ impl Server {
             return;
         }
         // Should an overrule have lost a split, the region has gone on with the map's.
-        let mut splits = self.ctx.map.splits.clone();
+        let (mut splits, mut fence) = (self.ctx.map.splits.clone(), Epoch(0));
         for log in self.replicas.iter().map(Replica::log).filter(|log| !log.has_diverged()) {
             splits.merge(&log.state.splits);
+            fence = fence.max(self.ctx.tip(log.lane).fence);
         }
-        let has_changed = splits != *self.ctx.setup.layout.splits();
+        let has_changed = splits != *self.ctx.setup.layout.splits() || fence != self.ctx.known.fence;
+        self.ctx.known.fence = fence;
         self.ctx.setup.layout = self.ctx.setup.layout.with_splits(&splits);
         while self.replicas.len() < self.ctx.map.lanes.len().max(self.ctx.setup.layout.lane_count()) {
             let lane = Lane(self.ctx.setup.lanes);

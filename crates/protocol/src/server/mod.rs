@@ -150,6 +150,7 @@ impl Server {
                 damaged: BTreeMap::new(),
                 may_mark_bucket_until: Time(0),
                 may_have_new_splits: true,
+                fence: Default::default(),
             },
             store,
             stream_users: Default::default(),

@@ -146,6 +146,7 @@ impl Server {
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
             unshipped: replica.log().unshipped(ctx, admitted_by_all),
             untimed_through: replica.log().untimed_through(ctx),
+            awaits_handover: replica.log().state.awaits_handover(ctx.setup.layout, replica.log().lane),
             ..replica.report(ctx)
         };
         Report {

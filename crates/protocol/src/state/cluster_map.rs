@@ -444,6 +444,7 @@ impl ClusterMap {
             restores: self.restores,
             numberings: self.numberings(cluster.layout()),
             splits: self.splits.clone(),
+            fence: Default::default(),
             wanted_lanes: self.wanted_lanes,
             open_lanes: self.open_lanes(),
         }

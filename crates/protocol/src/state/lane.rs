@@ -5,21 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
-    Anchor, Append, Decoder, Epoch, Index, Lane, Malformed, Numbering, Origin, OverrulePlace, Position,
-    Principal, ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Split, Splits, Stamp, TopicId,
-    Wire,
+    Anchor, Append, Decoder, Epoch, Index, Lane, Layout, Malformed, Numbering, Origin, OverrulePlace,
+    Position, Principal, ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Split, Splits, Stamp,
+    TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
 use super::agreements::{AgreementBatch, AgreementLog};
 use super::catalogue::{Catalogue, CatalogueChange, RaisedTopic, ShardCount, ShardCounts};
-use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
+use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterFence, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable, Overrule};
 use super::name_owners::{NameClaim, NameOwners};
 use super::numberings::Numberings;
-use super::producers::{ProducedRun, Producers};
+use super::producers::{ForgottenProducers, ProducedRun, ProducerRows, Producers};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::seen_commits::SeenCommits;
@@ -104,6 +104,9 @@ pub(crate) struct LaneState {
     /// Every region's splits that this region had logged by the lane's epoch (X4).
     #[wire(since = 8)]
     pub splits: Splits,
+    /// The lane was added by a split, and has logged all of its handover.
+    #[wire(since = 8)]
+    pub is_handed_over: bool,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -234,6 +237,14 @@ pub(crate) enum Change {
     /// The lane goes on after so many of the region's admissions, since no lane keeps those that it lacks.
     #[wire(tag = 161, since = 8)]
     SkipAdmissions(u64),
+    /// This and the next are pages of a handover (X3).
+    #[wire(tag = 162, since = 8)]
+    InheritWriters(Vec<WriterFence>),
+    #[wire(tag = 163, since = 8)]
+    InheritProducers { rows: ProducerRows, now_ms: u64 },
+    /// The last page.
+    #[wire(tag = 164, since = 8)]
+    HandedOver(Box<ForgottenProducers>),
 }
 
 impl Change {
@@ -339,6 +350,18 @@ impl LaneState {
             Change::ProducedInBatch { run, stamp, now_ms } => {
                 self.producers.record(&run.0, Some(run.1), stamp, now_ms)
             }
+            Change::InheritWriters(fences) => {
+                for fence in fences {
+                    self.dedup.inherit(fence, self.numberings.overruled_ms > 0);
+                    // The founding lanes still say whether a name is older than owners.
+                    self.numberings.add_name(fence.name);
+                }
+            }
+            Change::InheritProducers { rows, now_ms } => self.producers.inherit_rows(rows, now_ms),
+            Change::HandedOver(forgotten) => {
+                self.producers.inherit_forgotten(*forgotten);
+                self.is_handed_over = true;
+            }
             Change::SweepProducers { now_ms } => self.producers.sweep(now_ms),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
@@ -354,6 +377,17 @@ impl LaneState {
             }
             Change::AgeKeys(aging) => self.keys.age(aging),
         }
+    }
+
+    /// X3: whether the lane is a founding one, or has been handed its shards.
+    pub fn has_its_shards(&self, layout: Layout, lane: Lane) -> bool {
+        lane <= layout.epoch_lane() || self.is_handed_over
+    }
+
+    /// Whether the lane's region has split into it, and its handover is still to come.
+    pub fn awaits_handover(&self, layout: Layout, lane: Lane) -> bool {
+        !self.has_its_shards(layout, lane)
+            && layout.with_splits(&self.splits).lanes_in_use().any(|it| it == lane)
     }
 
     pub fn restore_points(&self, origin: Origin) -> &[RestorePoint] {

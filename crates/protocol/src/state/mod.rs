@@ -46,7 +46,7 @@ pub(crate) use self::catalogue::{Catalogue, CatalogueChange, CatalogueEntry, Rai
 pub(crate) use self::cluster_map::{
     ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Placement, RegionUuids, ReplicaSet,
 };
-pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterName};
+pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterFence, WriterName};
 pub(crate) use self::entry_times::EntryTimes;
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
 pub(crate) use self::hard_state::{
@@ -56,7 +56,9 @@ pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, Overrule, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameEntry, NameOwners};
-pub(crate) use self::producers::{Assurances, ProducedRun, Producers};
+pub(crate) use self::producers::{
+    Assurances, ForgottenProducers, ProducedRun, ProducerKey, ProducerRows, Producers,
+};
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, GRACE_AGE_MS, Holds, Horizon, OrderPlace, RetentionChange,

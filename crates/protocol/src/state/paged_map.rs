@@ -161,6 +161,17 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         all
     }
 
+    /// The first rows beyond a key, of those whose keys are wanted. It takes a pass over the table.
+    pub fn page_after(&self, after: Option<K>, limit: usize, is_wanted: impl Fn(&K) -> bool) -> Vec<(K, V)> {
+        let mut page = Vec::new();
+        self.visit(|key, row| {
+            if page.len() < limit && Some(key) > after && is_wanted(&key) {
+                page.push((key, row.map_or_else(|(closed, page)| closed.decode(page), V::clone)));
+            }
+        });
+        page
+    }
+
     /// Changes or removes many rows in one pass over the pages. `edit` returns whether the row stays.
     pub fn edit_many<T>(&mut self, mut edits: Vec<(K, T)>, edit: impl Fn(&mut V, &T) -> bool) {
         edits.retain(|(key, how)| {

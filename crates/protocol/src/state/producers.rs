@@ -49,7 +49,35 @@ impl Assurances {
     }
 }
 
-type ProducerKey = ((Principal, ProducerId), Shard);
+pub(crate) type ProducerKey = ((Principal, ProducerId), Shard);
+
+/// Some of a parent's rows, for its child. They ascend.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct ProducerRows(Vec<(ProducerKey, MovedProducer)>);
+
+/// A [`Producer`] as a record's changes have it, which have no version label.
+#[derive(Clone, Debug, Wire)]
+struct MovedProducer {
+    epoch: u16,
+    next: u32,
+    known: u32,
+    runs: Vec<KeptRun>,
+    batches: Vec<ProducerBatch>,
+}
+
+/// Which producers a parent may have forgotten. The fields are as in [`Producers`].
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct ForgottenProducers {
+    forgotten: Option<ProducerId>,
+    restores: u32,
+    swept: BTreeMap<Principal, ProducerId>,
+}
+
+impl ProducerRows {
+    pub fn last_key(&self) -> Option<ProducerKey> {
+        self.0.last().map(|(key, _)| *key)
+    }
+}
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Producers {
@@ -184,6 +212,43 @@ impl Producers {
         });
         self.clock_ms = now_ms;
         self.rows.close_beyond(MAX_OPEN_WEIGHT);
+    }
+
+    pub fn rows_after(
+        &self,
+        after: Option<ProducerKey>,
+        limit: usize,
+        is_wanted: impl Fn(Shard) -> bool,
+    ) -> ProducerRows {
+        let rows = self.rows.page_after(after, limit, |(_, shard)| is_wanted(*shard)).into_iter();
+        let moved = |Producer { epoch, next, known, runs, batches, .. }| MovedProducer {
+            epoch,
+            next,
+            known,
+            runs,
+            batches: batches.0,
+        };
+        ProducerRows(rows.map(|(key, row)| (key, moved(row))).collect())
+    }
+
+    pub fn forgotten(&self) -> ForgottenProducers {
+        ForgottenProducers { forgotten: self.forgotten, restores: self.restores, swept: self.swept.clone() }
+    }
+
+    /// The parent's table has a time of its own, so each row counts as used just now.
+    pub fn inherit_rows(&mut self, ProducerRows(rows): ProducerRows, now_ms: u64) {
+        for (key, MovedProducer { epoch, next, known, runs, batches }) in rows {
+            let moved = Producer { used_ms: now_ms, epoch, next, known, runs, batches: AddedToRow(batches) };
+            self.rows.update(key, Some(Producer::default()), |row| *row = moved);
+            self.rows.close_beyond(MAX_OPEN_WEIGHT);
+        }
+        self.clock_ms = now_ms;
+    }
+
+    pub fn inherit_forgotten(&mut self, parents: ForgottenProducers) {
+        (self.forgotten, self.restores) =
+            (self.forgotten.max(parents.forgotten), self.restores.max(parents.restores));
+        self.swept = parents.swept;
     }
 
     pub fn is_sweep_due(&self, capacity: usize, now_ms: u64) -> bool {

@@ -3,6 +3,7 @@
 //! Every replica keeps a [`TagLog`]: a queue of the newest tags that were written, which costs a
 //! follower no lookup. Only the head builds a [`TagIndex`] over it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::fmt;
@@ -59,6 +60,35 @@ impl TagLog {
 
     pub fn reserved(&self, coordinator: Lane, attempt: Attempt) -> Option<&Tagging> {
         self.reserved.get(&(coordinator, attempt))
+    }
+
+    /// The first recent tags beyond one, of some shards, each with its newest stamp.
+    pub fn newest_after(
+        &self,
+        after: Option<Tag>,
+        limit: usize,
+        is_wanted: impl Fn(Shard) -> bool,
+    ) -> Vec<(Tag, Stamp)> {
+        let mut tags =
+            Vec::from_iter(self.recent.iter().filter(|(tag, _)| Some(*tag) > after && is_wanted(tag.shard)));
+        tags.sort_unstable_by_key(|(tag, stamp)| (*tag, Reverse(*stamp)));
+        tags.dedup_by_key(|(tag, _)| *tag);
+        tags.truncate(limit);
+        tags
+    }
+
+    /// The same for the shards that have had tags evicted.
+    pub fn evicted_after(
+        &self,
+        after: Option<Shard>,
+        limit: usize,
+        is_wanted: impl Fn(Shard) -> bool,
+    ) -> Vec<(Shard, Stamp)> {
+        self.evicted
+            .iter()
+            .filter(|(shard, _)| Some(*shard) > after && is_wanted(*shard))
+            .take(limit)
+            .collect()
     }
 
     pub fn apply(&mut self, change: TagChange) {
@@ -127,6 +157,10 @@ impl TagIndex {
                 tags.iter().for_each(|tag| self.raise(*tag, *stamp));
             }
         }
+    }
+
+    pub fn newest(&self, tag: Tag) -> Option<Stamp> {
+        self.newest.get(&tag).copied()
     }
 
     fn raise(&mut self, tag: Tag, stamp: Stamp) {

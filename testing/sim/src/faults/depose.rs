@@ -21,7 +21,7 @@ impl Faults {
         let (mut inside, duration) = self.court(world, region)?;
         inside.truncate(self.random.pick(&[1, 2]));
         let heads =
-            (0..world.cluster.lanes).filter_map(|lane| world.replicas(region, Lane(lane)).first().copied());
+            world.layout().data_lanes().filter_map(|lane| world.replicas(region, lane).first().copied());
         let heads: Vec<_> = heads.filter(|head| !inside.contains(head)).collect();
         let bridge = self.random.choice(heads).filter(|_| inside.len() == 1);
         bridge.into_iter().for_each(|bridge| deafen(world, bridge, duration));
@@ -46,7 +46,8 @@ impl Faults {
 
     /// Picks a lane, and keeps a client loyal to its head. Returns the members, and for how long.
     fn court(&mut self, world: &mut World, region: Origin) -> Option<(Vec<NodeId>, Duration)> {
-        let lane = Lane(self.random.u16(..world.cluster.lanes));
+        let lanes = Vec::from_iter(world.layout().data_lanes());
+        let lane = lanes[usize::from(self.random.u16(..lanes.len() as u16))];
         let (members, clients) = (world.replicas(region, lane), world.clients_of(region));
         let (head, loyal) = (*members.first()?, *self.random.choice(&clients)?);
         let timeout = world.shape.tuning.failure_timeout;
@@ -70,8 +71,11 @@ impl Faults {
     /// Asks the lane for its end, or appends to it alone or with all the other lanes.
     pub(super) fn append_at_deposed(&mut self, world: &mut World, client: ClientId, lane: Lane) {
         if world.is_awake(client) {
-            let (session, shard) = (world.new_session_on(client), [lane.0.into()]);
-            let everywhere: Vec<_> = (0..world.cluster.lanes.into()).collect();
+            // The lowest shard of a lane's is its place among the data lanes.
+            let lowest = u32::from(lane.0) - u32::from(lane.0 > world.cluster.lanes);
+            let (session, shard) = (world.new_session_on(client), [lowest % world.cluster.shards]);
+            let everywhere: Vec<_> =
+                (0..world.cluster.shards.min(world.layout().data_lane_count() as u32)).collect();
             match self.random.u8(..3) {
                 0 => _ = world.read(session, &shard, Start::End, Until::End),
                 1 => _ = world.append(session, &shard),

@@ -6,6 +6,7 @@
 //! usurp    those that replace a head without its knowing
 //! roaming  those that move lanes again and again, in some seeds
 //! bucket   those of the bucket, in the seeds that have one
+//! growth   splits of lanes, in some seeds
 //! model    which disks may be damaged without breaking what Sennit assumes
 //! recipes  the steps of what operators do
 //! operator follows them, in some seeds
@@ -13,6 +14,7 @@
 
 mod bucket;
 mod depose;
+mod growth;
 mod inject;
 mod kinds;
 mod model;
@@ -28,6 +30,7 @@ use sennit_storage::MemoryDisk;
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time, checksum};
 
 pub use self::bucket::BucketFaults;
+pub use self::growth::Growth;
 pub use self::kinds::Fault;
 pub use self::model::durable_records;
 pub use self::operator::Operator;
@@ -71,6 +74,7 @@ enum FaultAction {
     AppendAtDeposed(ClientId, Lane),
     Move,
     Append(SessionId),
+    Grow(Growth),
     Backup,
     RepeatOrders,
     Start(NodeId),
@@ -140,6 +144,7 @@ impl Faults {
             FaultAction::Inject(fault, node) => self.inject(world, fault, node),
             FaultAction::AppendAtDeposed(client, lane) => self.append_at_deposed(world, client, lane),
             FaultAction::Move => self.force_a_move(world),
+            FaultAction::Grow(mut growth) => growth.order(world),
             FaultAction::Append(session) => self.keep_appending(world, session),
             FaultAction::Backup => {
                 for node in world.all_nodes() {
@@ -219,7 +224,7 @@ impl Faults {
             | FaultAction::AppendAtDeposed(..)
             | FaultAction::Backup
             | FaultAction::RepeatOrders => {}
-            FaultAction::Move | FaultAction::Append(_) => {}
+            FaultAction::Move | FaultAction::Append(_) | FaultAction::Grow(_) => {}
             FaultAction::Start(node) => world.start(node),
             FaultAction::Evict(node) => {
                 world.crash(node);

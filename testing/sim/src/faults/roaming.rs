@@ -77,7 +77,8 @@ impl Faults {
 
     /// Drains all the members of one of the node's region's lanes.
     pub(super) fn evacuate(&mut self, world: &mut World, node: NodeId) {
-        let (region, lane) = (world.region_of(node), Lane(self.random.u16(..=world.cluster.lanes)));
+        let (region, lane) =
+            (world.region_of(node), Lane(self.random.u16(..world.layout().lane_count() as u16)));
         for member in world.replicas(region, lane) {
             self.drain(world, member);
         }

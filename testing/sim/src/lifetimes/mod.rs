@@ -21,7 +21,7 @@ use sennit_wire::{AdminCommand, Epoch, Lane, Origin, Stamp, Stream};
 use self::model::{Markers, Model, Name, Versions};
 use self::survey::Survey;
 use self::work::{INVOICES, NAMES, ORDERS, Task, bill, note_of};
-use crate::faults::{Fault, Faults};
+use crate::faults::{Fault, Faults, Growth};
 use crate::rng::{RngExt, ms};
 use crate::{Output, Process, Shape, Tally, World};
 
@@ -46,7 +46,8 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut world = World::with_regions(regions, shape, random.u64(..));
     world.allow_unfired_faults();
     let (model, processes, tasks) = Default::default();
-    let mut this = Lifetime { random, world, model, processes, tasks, choices, tally };
+    let mut this =
+        Lifetime { random, growth: Growth::of(seed), world, model, processes, tasks, choices, tally };
     this.begin();
     (0..ERAS).for_each(|_| this.run_era());
     this.tally.add_time(&this.world);
@@ -54,6 +55,7 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
 
 struct Lifetime<'a> {
     random: Rng,
+    growth: Option<Growth>,
     world: World,
     model: Rc<RefCell<Model>>,
     /// One for each region, while the work goes on.
@@ -113,7 +115,7 @@ impl Lifetime<'_> {
             self.heal(faults);
             let region = self.random.pick(&self.world.regions());
             if self.random.bool() {
-                let lane = Lane(self.random.u16(..=self.world.cluster.lanes));
+                let lane = Lane(self.random.u16(..self.world.layout().lane_count() as u16));
                 self.tell(format!("lane {lane} uploads no more"));
                 self.world.hold_uploads(lane);
             } else if self.random.bool() {
@@ -133,7 +135,8 @@ impl Lifetime<'_> {
 
     /// As in a long heal, the other regions get all of the origin's lanes but one.
     fn hold_shipping(&mut self, origin: Origin) {
-        let stream = Stream { lane: Lane(self.random.u16(..=self.world.cluster.lanes)), origin };
+        let stream =
+            Stream { lane: Lane(self.random.u16(..self.world.layout().lane_count() as u16)), origin };
         self.tell(format!("{stream:?} is shipped no more"));
         self.world.drop_messages(move |it| it.shipment().is_some_and(|it| it.stream == stream));
     }
@@ -158,6 +161,7 @@ impl Lifetime<'_> {
         let mix = [self.random.choose_multiple(kinds, count), vec![ConnectionReset]].concat();
         self.tell(format!("{length:.1?} of {mix:?}"));
         let mut faults = Faults::new(&self.world, self.random.fork(), mix, length);
+        self.growth.iter_mut().for_each(|growth| growth.plan(&self.world, &mut faults, length, 1));
         let (end, mut task_at) = (self.world.now() + length, self.world.now());
         let longest_pause = ms(self.random.pick(&[20, 60, 200]));
         while self.world.now() < end {

@@ -15,6 +15,7 @@ use fastrand::Rng;
 use sennit::{Client, Entry, ReadError, Reader, Topic};
 use sennit_wire::Origin;
 
+use crate::faults::Growth;
 use crate::rng::{RngExt, ms};
 use crate::turns::{Turns, cancel_after};
 use crate::{Output, Process, Shape, Tally, World};
@@ -82,6 +83,7 @@ async fn read_rest(mut reader: Reader) -> Result<Vec<Entry>, ReadError> {
 
 struct Run {
     random: Rng,
+    growth: Option<Growth>,
     world: World,
     turns: Turns,
     books: Rc<RefCell<Books>>,
@@ -107,7 +109,8 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
     world.await_health();
     let clerks = world.regions().into_iter().map(|region| world.new_process(region)).collect();
     let (turns, books, mortals, errands) = Default::default();
-    let mut run = Run { random, world, turns, books, forgetful, clerks, mortals, errands };
+    let mut run =
+        Run { random, growth: Growth::of(seed), world, turns, books, forgetful, clerks, mortals, errands };
     run.prepare();
     (0..ROUNDS).for_each(|round| run.play(round));
     run.settle();
@@ -147,6 +150,7 @@ impl Run {
         }
         for _ in 0..self.random.u32(4..12) {
             self.act(round);
+            self.growth.iter_mut().for_each(|growth| growth.sometimes(&mut self.world, 20));
             let pause = self.random.any_scale(ms(2500));
             self.wait(pause);
         }

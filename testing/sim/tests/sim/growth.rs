@@ -11,7 +11,7 @@ const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
 const FAR: Origin = Origin(2);
 const SECOND: Duration = Duration::from_secs(1);
-const SHARDS: &[u32] = &[0, 1];
+const SHARDS: &[u32] = &[0, 1, 2, 3, 4, 5, 6, 7];
 const EPOCH_LANE: Lane = Lane(2);
 /// It takes shards 2 and 6 from lane 0.
 const CHILD: Lane = Lane(3);

@@ -31,6 +31,7 @@ mod group_topics;
 mod groups;
 mod growth;
 mod guards;
+mod handover;
 mod histories;
 mod history;
 mod history_faults;

@@ -47,15 +47,23 @@ pub struct BufferBudget {
 
 impl BufferBudget {
     pub fn new(layout: Layout, tuning: &Tuning) -> Self {
-        Self {
+        let mut budget = Self {
             layout,
-            lanes: layout.data_lanes().map(|lane| (lane, LaneBudget::default())).collect(),
+            lanes: PerLane::default(),
             bytes: 0,
             lane_limits: [tuning.lane_bytes, tuning.lane_bytes / ATOMIC_FRACTION].map(|limit| limit.max(1)),
             is_lifted: false,
             client_limit: tuning.client_bytes,
-            share: (tuning.client_bytes / 2 / layout.data_lane_count()).max(1),
-        }
+            share: 0,
+        };
+        budget.follow_layout(layout);
+        budget
+    }
+
+    pub fn follow_layout(&mut self, layout: Layout) {
+        layout.data_lanes().for_each(|lane| _ = self.lanes.get_or_insert_with(lane, LaneBudget::default));
+        self.share = (self.client_limit / 2 / layout.data_lane_count()).max(1);
+        self.layout = layout;
     }
 
     #[inline]
@@ -102,7 +110,7 @@ impl BufferBudget {
             return self.release_entry(lane, batch.bytes, wakers);
         };
         self.bytes -= batch.bytes;
-        for lane in lanes_of(self.layout, lane, shards) {
+        for lane in lanes_of(self.layout.with_added_lanes(batch.placing.added_lanes), lane, shards) {
             self.release_in(lane, Sequence::Atomics, batch.bytes, wakers);
         }
     }

@@ -128,12 +128,14 @@ pub struct InFlight {
     pub follows_refused: bool,
     /// The fence that its batches name. None of them was placed as of an earlier one.
     pub fence: Epoch,
+    /// The same for the layout that chose their lane, as in [`Placing`].
+    pub added_lanes: u16,
     /// Those that the lane has refused, and that will be placed again, by their serials.
     pub refused: BTreeMap<u64, Batch>,
 }
 
 impl InFlight {
-    pub fn new(writer: WriterId, lane: Lane, sequence: Sequence, fence: Epoch) -> Self {
+    pub fn new(writer: WriterId, lane: Lane, sequence: Sequence, view: &View) -> Self {
         Self {
             writer,
             lane,
@@ -152,7 +154,8 @@ impl InFlight {
             reception: Reception::Open,
             hold: Hold::default(),
             follows_refused: false,
-            fence,
+            fence: view.topics.news.fence,
+            added_lanes: view.layout.added_lanes(),
             refused: BTreeMap::new(),
         }
     }
@@ -168,8 +171,7 @@ impl InFlight {
         {
             return None;
         }
-        let mut next =
-            Self::new(self.writer.alias(view.random.u64(..)), self.lane, self.sequence, self.fence);
+        let mut next = Self::new(self.writer.alias(view.random.u64(..)), self.lane, self.sequence, view);
         (next.waiting, next.latency) = (std::mem::take(&mut self.waiting), self.latency);
         Some(std::mem::replace(self, next))
     }
@@ -189,7 +191,9 @@ impl InFlight {
     /// Whether it sends nothing new until its batches have been [placed again](super::placing).
     pub fn is_paused(&self, view: &View) -> bool {
         self.sequence == Sequence::Batches
-            && (self.follows_refused || Some(self.fence) < view.topics.placing_fence())
+            && (self.follows_refused
+                || Some(self.fence) < view.topics.placing_fence()
+                || self.added_lanes != view.layout.added_lanes())
     }
 
     /// Whether a batch added now would go at once, given a head to send it to.
@@ -244,6 +248,7 @@ impl InFlight {
             }
             if self.sequence == Sequence::Batches {
                 batch.placing.fence = view.topics.placing_fence().and(Some(self.fence));
+                batch.placing.added_lanes = self.added_lanes;
             }
             batch.placing.is_only_for_repeat = matches!(batch.redo, Redo::Never(_));
             self.in_flight_bytes += batch.bytes;

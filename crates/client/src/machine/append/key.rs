@@ -97,7 +97,8 @@ impl AppendKey {
 
     /// The lane that remembers the key. An append under it needs that lane, as well as its shards' lanes.
     pub fn lane(&self, layout: Layout) -> Lane {
-        layout.home(self.hash.0)
+        let since = self.made.map_or(UNDATED, |it| it.since);
+        layout.home_of_key(Key { hash: self.hash, since, is_undated: self.made.is_none() })
     }
 
     /// The key of one part of a batch. It has this one's date.

@@ -31,7 +31,7 @@ pub struct NamedWriter {
     id: WriterId,
     layout: Layout,
     session: SessionState,
-    /// One for each data lane, as of the opening.
+    /// One for each lane that was in use at the opening. Later lanes inherit its fence, and have nothing of earlier openings.
     writer_states: PerLane<WriterState>,
     ownership: Ownership,
     next_number: u64,
@@ -84,9 +84,9 @@ impl NamedWriter {
         }
         match self.ownership {
             Ownership::Own { overrules, .. }
-                if placements
-                    .iter()
-                    .any(|(_, shards)| self.may_have_lost_its_decision(shards, overrules)) =>
+                if self
+                    .spans(placements)
+                    .any(|(_, lane, shards)| self.may_have_lost_its_decision(lane, shards, overrules)) =>
             {
                 Err(Undecided::Restored)
             }
@@ -99,16 +99,18 @@ impl NamedWriter {
     }
 
     /// Whether an append is atomic, and the lane that decides it may have been overruled since the name was claimed.
-    fn may_have_lost_its_decision(&self, shards: &[Shard], overrules_at_claim: u64) -> bool {
+    fn may_have_lost_its_decision(&self, lane: Lane, shards: &[Shard], overrules_at_claim: u64) -> bool {
         shards.len() > 1
-            && self.writer_states[self.lane_for(shards)].overruled_ms > 0
+            && self.writer_states[lane].overruled_ms > 0
             && overrules(self.writer_states.values()) != overrules_at_claim
     }
 
     /// The same, for any of its lanes. The one that decided it would still say that it is committed.
     fn may_have_lost_a_part(&self, shards: &[Shard]) -> bool {
         let is_overruled = |shard: &Shard| {
-            self.layout.lanes_of(*shard).any(|lane| self.writer_states[lane].overruled_ms > 0)
+            self.layout
+                .streams_of(*shard, self.layout.origin)
+                .any(|it| self.writer_states[it.lane].overruled_ms > 0)
         };
         let is_claimed_since = matches!(self.ownership, Ownership::Own { overrules: then, .. } if then == overrules(self.writer_states.values()));
         shards.len() > 1 && shards.iter().any(is_overruled) && !is_claimed_since
@@ -129,16 +131,29 @@ impl NamedWriter {
         } else if number <= taken_over_at(self.ownership) {
             return Some(true);
         }
-        let ends = placements[1..].iter().map(|(epoch, _)| *epoch).chain([Epoch(u64::MAX)]);
-        let answers = placements.iter().zip(ends).map(|((from, shards), end)| {
-            let state = &self.writer_states[self.lane_for(shards)];
+        let answers = self.spans(placements).map(|(eras, lane, shards)| {
+            let state = &self.writer_states[lane];
             if shards.len() > 1 {
                 self.has_atomic(state, number, placements)
             } else {
-                has_batched(state, *from..end, number)
+                has_batched(state, eras, number)
             }
         });
         any_of(answers.chain([self.was_committed_before(placements[0].0, number)]))
+    }
+
+    /// Cuts the placements at each split. Gives each piece's epochs, the lane that would have decided the append, and its shards.
+    fn spans<'a>(
+        &'a self,
+        placements: &'a [(Epoch, Shards)],
+    ) -> impl Iterator<Item = (Range<Epoch>, Lane, &'a Shards)> {
+        let ends = placements[1..].iter().map(|(epoch, _)| *epoch).chain([Epoch(u64::MAX)]);
+        placements.iter().zip(ends).flat_map(move |(&(from, ref shards), end)| {
+            let fences =
+                || self.layout.own_splits().map(|it| it.epoch).filter(move |it| from < *it && *it < end);
+            let pieces = [from].into_iter().chain(fences()).zip(fences().chain([end]));
+            pieces.map(move |(from, end)| (from..end, self.lane_for(shards, from), shards))
+        })
     }
 
     /// For an append that may have gone to a deleted topic, and so to any lane, before another took its name at this fence.
@@ -175,11 +190,11 @@ impl NamedWriter {
         })
     }
 
-    /// The lane that decides an append to these shards, of which there is at least one.
-    pub(super) fn lane_for(&self, shards: &[Shard]) -> Lane {
+    /// The lane that decided an append of that epoch to these shards, of which there is at least one.
+    fn lane_for(&self, shards: &[Shard], epoch: Epoch) -> Lane {
         let mut shards = Shards::from_slice(shards);
         shards.sort_unstable();
-        self.layout.coordinator(self.id, None, None, &shards)
+        self.layout.as_of(epoch).coordinator(self.id, None, None, &shards)
     }
 
     pub(super) fn writer_states(&self) -> &PerLane<WriterState> {
@@ -245,8 +260,8 @@ pub struct OpenWriter {
     reach: ShardRanges,
     takeover: Option<u64>,
     claim: Claim,
-    /// When it first heard that the claim was committed.
-    claimed_at: Option<Time>,
+    /// When it first heard that the claim was committed, and the layout whose lanes it had then fenced.
+    claimed: Option<(Time, Layout)>,
 }
 
 enum Claim {
@@ -266,7 +281,7 @@ impl OpenWriter {
             reach: ShardRanges::all(),
             takeover: None,
             claim: Claim::Due(Time::default()),
-            claimed_at: None,
+            claimed: None,
         }
     }
 
@@ -295,7 +310,7 @@ impl OpenWriter {
                         Ownership::Unconfirmed { is_split: false } => CONFIRMATION_TIMEOUT,
                         _ => Duration::ZERO,
                     };
-                    let claimed_at = *self.claimed_at.get_or_insert(ctx.now);
+                    let (claimed_at, _) = *self.claimed.get_or_insert((ctx.now, ctx.view.layout));
                     if ctx.now >= claimed_at + timeout {
                         return Some(Ok(ownership));
                     }
@@ -324,7 +339,7 @@ impl OpenWriter {
         NamedWriter {
             next_number: highest.saturating_add(1),
             id: self.id,
-            layout: ctx.view.layout,
+            layout: self.claimed.expect("it has claimed the name").1,
             session: SessionState::new(ctx.view.cluster.id),
             writer_states: std::mem::take(&mut self.writer_states).into_iter().collect(),
             ownership,
@@ -335,11 +350,20 @@ impl OpenWriter {
     fn fence(&mut self, ctx: &mut OpContext, incarnation: u64) {
         ctx.cancel_all();
         self.id.incarnation = incarnation;
-        let (layout, writer) = (ctx.view.layout, self.id);
-        let lanes = layout.data_lanes().filter(|lane| incarnation > 0 || *lane == layout.home(writer.key));
-        let mut ask = |lane| ctx.ask(Target::Head(lane), |id| Request::Fence { id, lane, writer });
-        self.asked = lanes.map(|lane| (lane, ask(lane))).collect();
+        self.asked.clear();
         self.writer_states.clear();
+        self.ask_other_lanes(ctx);
+    }
+
+    /// A lane that answers from beyond a split may have handed over an older fence, so its child is asked too.
+    fn ask_other_lanes(&mut self, ctx: &mut OpContext) {
+        let (layout, writer) = (ctx.view.layout, self.id);
+        let lanes =
+            layout.lanes_in_use().filter(|lane| writer.incarnation > 0 || *lane == layout.home(writer.key));
+        for lane in lanes.filter(|lane| !self.writer_states.contains_key(lane)) {
+            let request = |id| Request::Fence { id, lane, writer };
+            self.asked.entry(lane).or_insert_with(|| ctx.ask(Target::Head(lane), request));
+        }
     }
 }
 
@@ -350,8 +374,8 @@ impl Operation for OpenWriter {
         if let Some(outage) = ctx.view.outage {
             return Some(Err(WriterError::Outage(outage)));
         }
-        if self.asked.is_empty() && self.writer_states.is_empty() {
-            self.fence(ctx, 0);
+        if self.claimed.is_none() {
+            self.ask_other_lanes(ctx);
         }
         for (lane, call) in self.asked.clone() {
             let was_repeated = ctx.calls.was_repeated(call);
@@ -387,7 +411,7 @@ impl Operation for OpenWriter {
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
-        if self.claimed_at.is_some() {
+        if self.claimed.is_some() {
             return Ok(self.finish(ctx, Ownership::Unconfirmed { is_split: false }));
         }
         Err(WriterError::Unavailable(

@@ -48,7 +48,7 @@ impl Numberer {
 
     /// Notes an entry of a batch, and adds to that batch's numbering.
     pub fn add_batched(&mut self, number: u64, lane: Lane, batch: &mut Option<Box<Numbering>>) {
-        let told = &mut self.lanes[lane];
+        let told = self.lanes.get_or_insert_with(lane, Told::default);
         if told.era < self.era {
             (told.era, told.batched_through) = (self.era, 0);
             batch.get_or_insert_default().era = self.era;
@@ -75,7 +75,8 @@ impl Numberer {
     /// The numbering of an atomic append, which has been [noted](Self::add_multiple).
     pub fn number_atomic(&mut self, lane: Lane) -> Option<Box<Numbering>> {
         let first_in_doubt = self.skipped.map_or(u64::MAX, |(first, _)| first).min(self.atomics[0].0);
-        let (told, atomics_through) = (&mut self.lanes[lane], first_in_doubt - 1);
+        let (told, atomics_through) =
+            (self.lanes.get_or_insert_with(lane, Told::default), first_in_doubt - 1);
         if atomics_through.saturating_sub(told.atomics_through) < ATOMICS_REPORT_INTERVAL {
             return None;
         }

@@ -1,4 +1,4 @@
-//! Placing keys while counts of shards are raised (K4).
+//! Placing keys while counts of shards are raised (K4), and shards while lanes split (X1).
 //!
 //! ```text
 //! hear of a fence ──▶ pause each lane ──▶ all that it was sent ──▶ park its batches' entries, ──▶ queue each again once
@@ -7,6 +7,7 @@
 //!
 //! Every append names the fence as of which its keys were placed, and a lane with a later one refuses it. So the batches that a
 //! lane refuses are a suffix of what it was sent, whatever the topics, and nothing overtakes them. See journal/410.
+//! It names its layout too, so a split is met in the same way.
 //!
 //! A lane also refuses a batch that has a deleted topic among others, and those behind it. They are replayed in the same way,
 //! and so is a batch with an entry that is [withdrawn](super::withdrawal).
@@ -17,6 +18,7 @@
 //! |---|---|---|
 //! | A lane's batches | Those that the lane was sent before the fence | A shard's order |
 //! | A key that has moved | The batches of the lane that it has left | A key's order |
+//! | A lane that a split has added | Its parent, which may yet refuse earlier entries of its shards | A shard's order |
 //! | A topic's single-shard appends | Those of the topic that are parked | Both |
 //! | A named writer | All of its own appends | Each lane must get an era's numbers in order (D7) |
 
@@ -91,7 +93,7 @@ impl ClientCore {
         };
         let must_follow_others = !self.is_settled()
             && (self.appends.replay.parked.has(line)
-                || matches!(redo, Redo::Whole(Some((topic, _))) if may_have_moved(*topic)));
+                || matches!(redo, Redo::Whole(Some((topic, _))) | Redo::Part(Some((topic, _)), _) if may_have_moved(*topic)));
         self.can_redo(redo) && !must_follow_others
     }
 
@@ -133,7 +135,10 @@ impl ClientCore {
             self.known_topic(id).is_some_and(|it| it.key_modulus() > modulus && it.last_raise().is_some())
         };
         match redo {
-            Redo::Whole(Some(placed_by)) if is_outdated(placed_by) => {
+            Redo::Part(_, added_lanes) if added_lanes != self.view.layout.added_lanes() => {
+                Redo::Never(Refusal::Resized(self.view.topics.news.fence))
+            }
+            Redo::Whole(Some(placed_by)) | Redo::Part(Some(placed_by), _) if is_outdated(placed_by) => {
                 Redo::Never(Refusal::Resized(self.view.topics.news.fence))
             }
             Redo::Loosely(keys) => self.view.topics.take_refusal_of(keys).map_or(redo, Redo::Never),
@@ -171,16 +176,23 @@ impl ClientCore {
         for (&id, writer) in &mut appends.writers {
             let is_answered = |it: &LaneWriter| it.batches.in_flight() == 0 && it.atomics.is_empty();
             let may_resume = id == appends.own || writer.lane_writers.values().all(is_answered);
-            let mut batches = Vec::new();
+            let (mut batches, mut behind) = (Vec::new(), Vec::new());
             for (lane, lane_writer) in writer.lane_writers.iter_mut() {
                 if lane_writer.batches.is_paused(view) {
-                    if !may_resume || lane_writer.batches.in_flight() > 0 {
+                    let follows_parent =
+                        view.layout.parent(lane).is_some_and(|parent| behind.contains(&parent));
+                    if !may_resume
+                        || lane_writer.batches.in_flight() > 0
+                        || follows_parent && lane_writer.is_behind_split(view)
+                    {
+                        behind.extend(lane_writer.is_behind_split(view).then_some(lane));
                         has_paused_lanes = true;
                         continue;
                     }
                     batches.extend(lane_writer.take_for_replay(&view.tuning).map(|batch| (lane, batch)));
                 }
                 lane_writer.batches.fence = view.topics.news.fence;
+                lane_writer.batches.added_lanes = view.layout.added_lanes();
             }
             appends.replay.parked.add(id, batches);
         }
@@ -273,7 +285,31 @@ impl ClientCore {
         self.appends.replay.forwards.add(None, queued.expect(expectation), outcome);
     }
 
-    fn replay_whole(&mut self, now: Time, lane: Lane, batch: Batch) {
+    /// Moves a batch, and the room that it takes, to the lane that is now to have it.
+    fn move_whole(&mut self, old: Lane, batch: &mut Batch) -> Lane {
+        let (layout, budget) = (self.view.layout, &mut self.appends.budget);
+        let lane = match &batch.body {
+            Body::Atomic { shards, key, tagging, .. } => {
+                layout.coordinator(self.appends.own, *key, tagging.as_deref(), shards)
+            }
+            Body::Run(run, _) => layout.lane_of(run.shard),
+            Body::Claim(key, _) => layout.home_of_key(*key),
+            // Only its first lane can tell whether it is a repeat.
+            Body::Batch(_) | Body::Keyed(..) => old,
+        };
+        budget.release(old, batch, &mut self.view.wakers);
+        match &batch.body {
+            Body::Atomic { shards, .. } => {
+                budget.take_for_atomic(lane, shards, batch.bytes).expect("the budget is lifted")
+            }
+            _ => budget.take_for_entry(lane, batch.bytes),
+        }
+        batch.placing.added_lanes = layout.added_lanes();
+        lane
+    }
+
+    fn replay_whole(&mut self, now: Time, lane: Lane, mut batch: Batch) {
+        let lane = self.move_whole(lane, &mut batch);
         let mut batch =
             Batch { redo: self.redo_whole(batch.redo), deadline: now + self.view.tuning.timeout, ..batch };
         batch.placing.fence = self.view.topics.placing_fence();

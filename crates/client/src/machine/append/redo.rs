@@ -10,6 +10,8 @@ pub enum Redo {
     Entries(Vec<EntryNote>),
     Atomic(Box<(Destinations, Option<Conditions>)>),
     Whole(PlacedBy),
+    /// The same for a part of a call's entries, which its caller cut for a layout with so many added lanes.
+    Part(PlacedBy, u16),
     /// Send it again to the same shard, once the region has any loose period that its keys need.
     Loosely(KeySpread),
     /// It is outdated, or over a limit that can change, and was sent only in case it is a repeat. Otherwise it fails with this.
@@ -25,7 +27,9 @@ impl Redo {
     pub fn topics(&self) -> Vec<TopicId> {
         match self {
             Self::Atomic(atomic) => atomic_topics(&atomic.0, atomic.1.as_ref()),
-            Self::Whole(placed_by) => placed_by.iter().map(|(topic, _)| *topic).collect(),
+            Self::Whole(placed_by) | Self::Part(placed_by, _) => {
+                placed_by.iter().map(|(topic, _)| *topic).collect()
+            }
             Self::Loosely(keys) => Vec::from_iter(keys.shard.topic()),
             Self::Entries(_) | Self::Never(_) => Vec::new(),
         }

@@ -325,14 +325,21 @@ impl ClientCore {
         key: Option<AppendKey>,
         lane: Lane,
         (entries, encoded): (u32, &Bytes),
-        placed_by: PlacedBy,
+        (placed_by, added_lanes): (PlacedBy, u16),
     ) -> Result<Pending, NoRoom> {
         let body = match key.map(|key| key.for_client(self.view.origin, self.appends.token)) {
             None => Body::Batch(encoded.clone()),
             Some(Ok(key)) => Body::Keyed(key, encoded.clone()),
             Some(Err(refused)) => return Ok(Pending::failed(AppendError::Refused(refused))),
         };
-        self.queue_whole(now, session, lane, (body, false), (entries, encoded.len()), Redo::Whole(placed_by))
+        self.queue_whole(
+            now,
+            session,
+            lane,
+            (body, false),
+            (entries, encoded.len()),
+            Redo::Part(placed_by, added_lanes),
+        )
     }
 
     /// Binds a key to the digest of a whole batch, in the key's own lane. With `unless_repeat` it binds nothing new.
@@ -351,7 +358,7 @@ impl ClientCore {
         self.queue_whole(
             now,
             session,
-            self.view.layout.home(key.hash.0),
+            self.view.layout.home_of_key(key),
             (Body::Claim(key, digest), false),
             (1, 0),
             unless_repeat.map_or(Redo::Whole(None), Redo::Never),

@@ -162,7 +162,8 @@ impl ClientCore {
             return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number))));
         }
         let mut raises = to.iter().filter_map(|it| self.view.topics.raised(it.shard)?.last_raise());
-        if raises.any(|raise| raise.epoch > era) || self.view.topics.recreated_in(&to) > era {
+        let has_split = self.view.layout.own_splits().any(|split| split.epoch > era);
+        if has_split || raises.any(|raise| raise.epoch > era) || self.view.topics.recreated_in(&to) > era {
             self.begin_era(named.id());
         }
         self.queue_numbered(now, sender, Some(named), &to, data)
@@ -411,6 +412,7 @@ impl ClientCore {
             first_shards: Vec::from_iter(first_shards),
             keys,
             fence: topics.placing_fence(),
+            added_lanes: self.view.layout.added_lanes(),
             ..Placing::default()
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sennit_wire::{
-    Counting, MAX_COUNTED_SHARDS, Origin, PerOrigin, Position, Read, ReadAnswer, Request, Response,
+    Counting, Lane, MAX_COUNTED_SHARDS, Origin, PerOrigin, Position, Read, ReadAnswer, Request, Response,
     Selection, Shard, Stamp, Stream, StreamState, Uncountable,
 };
 
@@ -33,7 +33,7 @@ pub struct Counted {
     pub uncounted: PerOrigin<Stamp>,
     /// If not, no such entry is left up to the place.
     pub may_have_uncounted: bool,
-    /// The last record that the shard's local stream has dropped. The region's order is known from there on.
+    /// The last record that the shard's first local stream has dropped. The region's order is known from there on.
     pub last_dropped: StreamState,
     /// The next entry, if that was asked for.
     pub following: PerOrigin<sennit_wire::Following>,
@@ -44,6 +44,8 @@ pub struct CountEntries {
     wanted: Vec<(Shard, PerOrigin<Stamp>)>,
     /// If given, no other origin is counted.
     only: Option<Origin>,
+    /// If given, only this lane's ancestors are counted.
+    before: Option<Lane>,
     finds_following: bool,
     counted: Vec<Counted>,
     /// None until the first poll.
@@ -74,6 +76,7 @@ impl CountEntries {
         Self {
             wanted,
             only: None,
+            before: None,
             finds_following: false,
             counted,
             unsent,
@@ -94,13 +97,24 @@ impl CountEntries {
         Self { only: Some(origin), ..Self::new(vec![(shard, place)]) }
     }
 
+    pub(crate) fn in_ancestors_of(self, lane: Lane) -> Self {
+        Self { before: Some(lane), ..self }
+    }
+
     fn questions(&self, ctx: &OpContext) -> Result<VecDeque<Question>, ReadError> {
         let mut groups = BTreeMap::<(Stream, Stamp), Vec<usize>>::new();
         for (row, (shard, place)) in self.wanted.iter().enumerate() {
             ctx.view.layout.check_entry(*shard, &[])?;
             for origin in self.only.map_or(0..ctx.view.origins, |only| only.0..only.0 + 1).map(Origin) {
-                for stream in ctx.view.layout.streams_of(*shard, origin) {
-                    groups.entry((stream, place[origin])).or_default().push(row);
+                for stream in
+                    ctx.view.layout.streams_of(*shard, origin).take_while(|it| Some(it.lane) != self.before)
+                {
+                    // X2: a stream that begins beyond the place may never reach it here.
+                    let has_begun = ctx.view.layout.first_epoch(stream) <= Some(place[origin].epoch());
+                    groups
+                        .entry((stream, if has_begun { place[origin] } else { Stamp::ZERO }))
+                        .or_default()
+                        .push(row);
                 }
             }
         }
@@ -110,12 +124,15 @@ impl CountEntries {
         Ok(questions.collect())
     }
 
-    /// Returns the scan if it has more to read.
+    /// Returns the scan if it has more to read. Otherwise it is added to the counts of the shard's other streams.
     fn conclude(&mut self, scan: Scan) -> Option<Scan> {
         let (counted, origin, counting) = (&mut self.counted[scan.row], scan.stream.origin, &scan.counting);
-        (counted.floor[origin], counted.expired[origin]) = (counting.floor, counting.expired);
-        (counted.erased[origin], counted.dropped[origin]) = (counting.erased, counting.dropped);
-        counted.is_unknown[origin] = counting.at < counting.dropped;
+        let raise = |place: &mut PerOrigin<Stamp>, stamp: Stamp| place[origin] = place[origin].max(stamp);
+        raise(&mut counted.floor, counting.floor);
+        raise(&mut counted.expired, counting.expired);
+        raise(&mut counted.erased, counting.erased);
+        raise(&mut counted.dropped, counting.dropped);
+        counted.is_unknown[origin] |= counting.at < counting.dropped;
         counted.may_have_uncounted |= counting.may_have_uncounted || counting.uncounted > Stamp::ZERO;
         // The count at the very beginning is zero, and the oldest chunk may be in a bucket.
         let is_zero = counting.at.max(counting.erased) == Stamp::ZERO
@@ -123,10 +140,14 @@ impl CountEntries {
             && !counting.finds_following;
         if counted.is_unknown[origin] || is_zero {
             return None;
+        } else if counting.next.is_some() {
+            return Some(scan);
         }
-        (counted.entries[origin], counted.uncounted[origin]) = (counting.entries(), counting.uncounted);
-        counted.following[origin] = counting.following.unwrap_or_default();
-        counting.next.is_some().then_some(scan)
+        counted.entries[origin] += counting.entries();
+        raise(&mut counted.uncounted, counting.uncounted);
+        let found = Some(counted.following[origin]).filter(|it| it.stamp > Stamp::ZERO);
+        counted.following[origin] = found.into_iter().chain(counting.following).min().unwrap_or_default();
+        None
     }
 
     fn take_answers(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
@@ -146,7 +167,9 @@ impl CountEntries {
             };
             self.has_progressed = true;
             for (row, counting) in question.rows.into_iter().zip(counts) {
-                if question.stream.origin == ctx.view.origin {
+                if question.stream.origin == ctx.view.origin
+                    && question.stream.lane < ctx.view.layout.epoch_lane()
+                {
                     self.counted[row].last_dropped = *last_dropped;
                 }
                 let unfinished = self.conclude(Scan { stream: question.stream, row, counting });

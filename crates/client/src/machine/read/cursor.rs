@@ -81,6 +81,8 @@ pub struct Cursor {
     pub first_end: Option<Stamp>,
     /// The last entry that the merge took from here.
     pub merged: Stamp,
+    /// Its shards have all left its lane beyond this.
+    pub last: Stamp,
     start: Stamp,
     /// It fetches nothing beyond this, unless the merge needs that.
     goal: Stamp,
@@ -128,6 +130,7 @@ impl Cursor {
             has_answered: false,
             first_end: None,
             merged: Stamp::ZERO,
+            last: Stamp::MAX,
             start,
             goal: Stamp::MAX,
             first_page_bytes: 0,
@@ -220,6 +223,18 @@ impl Cursor {
     pub fn loss(&self) -> Option<Damage> {
         let gap = self.buffer.gap?;
         self.buffer.front().is_none_or(|front| front > self.watermark).then_some(gap.loss)
+    }
+
+    /// Whether the merge has had all that its stream will ever have of its shards.
+    pub fn is_spent(&self) -> bool {
+        let Buffer { gap, trimmed, counted_tombstone, .. } = &self.buffer;
+        let has_nothing_to_say =
+            gap.is_none() && trimmed.is_empty() && *counted_tombstone <= Some(Stamp::ZERO);
+        self.watermark >= self.last
+            && self.joining.is_empty()
+            && self.buffer.is_decoded()
+            && self.buffer.front().is_none()
+            && has_nothing_to_say
     }
 
     pub fn is_in_the_way(&self) -> bool {

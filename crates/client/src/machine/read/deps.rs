@@ -62,7 +62,8 @@ impl Operation for FindDeps {
             return Some(Err(outage.into()));
         }
         let (stamp, view) = (self.stamp, &ctx.view);
-        if !view.layout.is_data_lane(stamp.lane()) || view.has_pong && stamp.origin().0 >= view.origins {
+        let may_be_data_lane = view.may_have_lane(stamp.lane()) && stamp.lane() != view.layout.epoch_lane();
+        if !may_be_data_lane || view.has_pong && stamp.origin().0 >= view.origins {
             return Some(Err(ReadError::UnknownStamp(stamp)));
         }
         let Some(cursor) = self.cursor else {

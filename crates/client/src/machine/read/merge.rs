@@ -8,6 +8,9 @@
 //!
 //! Each stretch is a plain merge by stamp, up to the lowest watermark among its cursors.
 //!
+//! A shard whose lane has split is in several streams of one origin. The child's cursor begins at the fence, and the parent's is
+//! dropped there unless it has other shards.
+//!
 //! See journal/05.
 
 use std::cmp::Reverse;
@@ -72,20 +75,10 @@ impl Merge {
         let limit_bytes =
             (tuning.reader_bytes / shared.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
         let streams = (0..origins).map(Origin).flat_map(|origin| shared.iter().map(move |it| (origin, it)));
-        let cursors = streams.map(|(origin, groups)| {
-            let (layout, Group { lane, selection, start }) = (ctx.view.layout, groups[0]);
-            let stream = layout.stream_of(*lane, origin);
-            if groups.len() == 1 {
-                return Cursor::new(ctx, stream, selection.clone(), start[origin], limit_bytes);
-            }
-            let parts = groups.iter().map(|group| match &group.selection {
-                Selection::All => (group.start[origin], layout.shards_of(*lane).collect()),
-                Selection::Only(shards) => (group.start[origin], shards.clone()),
-            });
-            Cursor::for_parts(ctx, stream, parts.collect(), limit_bytes)
-        });
+        let cursors = streams.filter_map(|(origin, groups)| open_cursor(ctx, groups, origin, limit_bytes));
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
-        let lane = groups[ctx.view.random.usize(..groups.len())].lane;
+        // A lane that a split has added lacks the admissions from before it.
+        let lane = ctx.view.layout.founding_ancestor(groups[ctx.view.random.usize(..groups.len())].lane);
         let admissions = AdmissionCursor::new(ctx, Stream { lane, origin: here });
         Self {
             local,
@@ -129,6 +122,18 @@ impl Merge {
 
     pub fn cursors(&mut self) -> impl Iterator<Item = &mut Cursor> {
         self.local.iter_mut().chain(&mut self.remote)
+    }
+
+    /// Returns whether there were any.
+    pub fn drop_spent_cursors(&mut self, ctx: &mut OpContext) -> bool {
+        let mut has_dropped = false;
+        for cursors in [&mut self.local, &mut self.remote] {
+            for spent in cursors.extract_if(.., |cursor| cursor.last < Stamp::MAX && cursor.is_spent()) {
+                ctx.calls.cancel(spent.call, ctx.view);
+                has_dropped = true;
+            }
+        }
+        has_dropped
     }
 
     /// Has it use the client's subscriptions where it can. Returns whether those may have news for it.
@@ -302,6 +307,36 @@ impl Merge {
         self.local.iter_mut().for_each(|cursor| cursor.need = local_need);
         self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&deps, cursor.stream.origin));
     }
+}
+
+/// A cursor for some groups of one lane. None if the origin's stream can have none of their entries.
+fn open_cursor(ctx: &mut OpContext, groups: &[&Group], origin: Origin, limit_bytes: usize) -> Option<Cursor> {
+    let (layout, lane) = (ctx.view.layout, groups[0].lane);
+    let stream = layout.stream_of(lane, origin);
+    let first = Stamp::start_of(layout.first_epoch(stream)?).just_before();
+    let shards_of = |group: &Group| match &group.selection {
+        Selection::All => layout.shards_of(lane).collect(),
+        Selection::Only(shards) => shards.clone(),
+    };
+    let end = match layout.splits().is_empty() {
+        true => None,
+        false => groups.iter().flat_map(|it| shards_of(it)).map(|shard| layout.span(stream, shard).end).max(),
+    };
+    let last =
+        end.filter(|end| end.0 < u64::MAX).map_or(Stamp::MAX, |end| Stamp::start_of(end).just_before());
+    let start = |group: &Group| group.start[origin].max(first);
+    let mut cursor = match groups {
+        _ if last < Stamp::MAX && groups.iter().all(|it| start(it) >= last) => return None,
+        [group] => Cursor::new(ctx, stream, group.selection.clone(), start(group), limit_bytes),
+        _ => Cursor::for_parts(
+            ctx,
+            stream,
+            groups.iter().map(|it| (start(it), shards_of(it))).collect(),
+            limit_bytes,
+        ),
+    };
+    cursor.last = last;
+    Some(cursor)
 }
 
 /// Merges by stamp the buffered entries at or below their origin's limit. Returns false if it

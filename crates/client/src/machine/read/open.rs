@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Context, Lane, Malformed, Outage, PerOrigin, Selection, ShardSet, Stamp,
+    Bookmark, BookmarkPart, Context, Lane, Malformed, Outage, PerOrigin, Selection, ShardSet, Splits, Stamp,
     StreamState, Time,
 };
 
@@ -123,6 +123,8 @@ pub struct OpenPass {
     lanes: Vec<(Lane, Selection)>,
     /// The number of origins that the lanes were chosen for, or zero if the scope has grown since.
     origins: u8,
+    /// The same for splits.
+    splits: Splits,
     /// The reader's first bookmark, as far as it is known.
     place: Bookmark,
     follow: Option<Follow>,
@@ -148,6 +150,7 @@ impl OpenPass {
             until,
             lanes: Vec::new(),
             origins: 0,
+            splits: Splits::default(),
             follow: None,
             find_deps: None,
             search: None,
@@ -172,6 +175,7 @@ impl OpenPass {
 
     fn prepare(&mut self, view: &View) -> Result<(), ReadError> {
         (self.lanes, self.origins) = (self.scope.lanes(view)?, view.origins);
+        self.splits = view.layout.splits().clone();
         self.follow = match &self.start {
             Start::Bookmark(bookmark) => {
                 let adopted = self.scope.adopt(view, bookmark)?;
@@ -219,7 +223,8 @@ impl OpenPass {
             return Ok(None);
         }
         // A topic may have more shards in a region that the client has only now heard of.
-        if ctx.view.origins > self.origins && self.scope.lanes(ctx.view)? != self.lanes {
+        let has_more = ctx.view.origins > self.origins && self.scope.lanes(ctx.view)? != self.lanes;
+        if has_more || self.scope.has_split(ctx.view, &self.splits, &self.lanes) {
             ctx.cancel_all();
             self.start_search = None;
             self.prepare(ctx.view)?;

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use sennit_wire::{
     Anchor, Bookmark, KeysDigest, Lane, NodeId, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection,
-    SharedCutoff, SignedCommit, SignedPositions, Stamp, Stream, Time,
+    SharedCutoff, SignedCommit, SignedPositions, Splits, Stamp, Stream, Time,
 };
 
 use super::cursor::Cursor;
@@ -39,6 +39,8 @@ pub struct Pass {
     pub session: SessionState,
     pub scope: Scope,
     lanes: Vec<(Lane, Selection)>,
+    /// Those that the client knew of when the reader last looked.
+    splits: &'static Splits,
     pub until: Until,
     pub merge: Merge,
     /// Merged, and not yet taken.
@@ -103,6 +105,7 @@ impl Pass {
             merge: Merge::new(ctx, &scope.groups(ctx.view, &bookmark, start), start),
             session,
             lanes,
+            splits: ctx.view.layout.splits(),
             until,
             ready: VecDeque::new(),
             anchors: bookmark.anchors.0,
@@ -367,7 +370,9 @@ impl Pass {
         let Poll::Ready(has_grown) = self.learn_of_raises(ctx.view) else {
             return self.check_progress(ctx).map(|()| false);
         };
-        let mut has_news = ctx.view.origins > self.merge.origins || has_grown;
+        let has_split = self.scope.has_split(ctx.view, self.splits, &self.lanes);
+        self.splits = ctx.view.layout.splits();
+        let mut has_news = ctx.view.origins > self.merge.origins || has_grown || has_split;
         if has_news {
             if self.scope.unsettle_keys(ctx.view.origins) || has_grown {
                 self.bookmark.shards = self.scope.ranges();
@@ -376,6 +381,7 @@ impl Pass {
             self.begin_again(ctx, self.merge.position);
         }
         has_news |= std::mem::take(&mut self.raises.has_news);
+        has_news |= !self.is_seeking && self.merge.drop_spent_cursors(ctx);
         let mut start = PerOrigin::default();
         has_news |= self.take_answers(ctx, &mut start)?;
         if self.resume_search.is_some() {

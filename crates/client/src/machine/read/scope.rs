@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use sennit_wire::{
     Bookmark, BookmarkPart, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard,
-    ShardSet, Stamp, difference, has_shard, shard_ranges, union,
+    ShardSet, Splits, Stamp, difference, has_shard, shard_ranges, union,
 };
 
 use crate::ReadError;
@@ -92,6 +92,15 @@ impl Scope {
             lanes if lanes.iter().all(|(_, selection)| selection.fits(layout)) => Ok(lanes),
             _ => Err(ReadError::TooManyShards),
         }
+    }
+
+    /// Whether it may have other streams or spans by the client's layout than by the one that gave it these lanes.
+    pub fn has_split(&self, view: &View, before: &Splits, lanes: &[(Lane, Selection)]) -> bool {
+        let has_added = |lanes: &[(Lane, Selection)]| {
+            lanes.last().is_some_and(|(lane, _)| *lane > view.layout.epoch_lane())
+        };
+        before != view.layout.splits()
+            && (has_added(lanes) || self.lanes(view).is_ok_and(|now| has_added(&now)))
     }
 
     /// The parts of a joined bookmark start apart, so that none reads what only another lacks.

@@ -111,9 +111,13 @@ enum Step {
 impl TimeSearch {
     pub fn new(ctx: &mut OpContext, lanes: &[(Lane, Selection)], end: &StreamState, time_ms: u64) -> Self {
         let (start, mut streams) = (place_of(end, ctx.view.origin), Vec::new());
-        for (origin, _) in start.iter() {
+        for (origin, end) in start.iter() {
             for (lane, selection) in lanes {
-                let probe = PageProbe::new(ctx, ctx.view.layout.stream_of(*lane, origin));
+                let stream = ctx.view.layout.stream_of(*lane, origin);
+                if ctx.view.layout.first_epoch(stream).is_none_or(|first| first > end.epoch()) {
+                    continue;
+                }
+                let probe = PageProbe::new(ctx, stream);
                 let (selection, order) = (selection.clone(), Order::Unknown);
                 streams.push(Bisection { probe, selection, low: 0, high: Index::MAX, order, lost: None });
             }

@@ -46,6 +46,8 @@ pub(crate) struct Coordinator {
 #[derive(Debug)]
 struct Undecided {
     pending: PendingAppend,
+    /// As it began. It is refused if the lane has split again by its decision.
+    layout: Layout,
     /// Each participant in ascending order, and its reservation once that is known.
     reservations: SmallVec<[(Lane, Option<Stamp>); 2]>,
     locking: Locking,
@@ -173,11 +175,12 @@ impl Coordinator {
         }
         let (shards, data) = parts(&pending);
         assert!(self.has_room(), "B2: a coordinator took more attempts than it has room for");
+        let layout = builder.layout();
         // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
-        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.setup.layout));
+        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(layout));
         let here = builder.stream.lane;
         let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
-        let lanes = shards.iter().map(|shard| ctx.setup.layout.lane_of(*shard));
+        let lanes = shards.iter().map(|shard| layout.lane_of(*shard));
         let mut reservations: SmallVec<_> =
             lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
         reservations.sort_unstable();
@@ -188,11 +191,11 @@ impl Coordinator {
         self.bytes += data.len();
         let attempt = self.next_attempt(builder);
         let undecided =
-            Box::new(Undecided { pending, reservations, locking, backoff: Backoff::new(ctx.now) });
+            Box::new(Undecided { pending, layout, reservations, locking, backoff: Backoff::new(ctx.now) });
         if undecided.reservations.is_empty() {
             self.decide(ctx, builder, outbox, queue, attempt, undecided);
         } else {
-            undecided.propose(ctx.setup.layout, outbox, attempt);
+            undecided.propose(outbox, attempt);
             self.undecided.insert(attempt, undecided);
         }
     }
@@ -218,7 +221,7 @@ impl Coordinator {
         undecided.reservations.iter_mut().for_each(|(_, reservation)| *reservation = None);
         (undecided.locking, undecided.backoff) = (Locking::InOrder, Backoff::new(ctx.now));
         let attempt = self.next_attempt(builder);
-        undecided.propose(ctx.setup.layout, outbox, attempt);
+        undecided.propose(outbox, attempt);
         self.undecided.insert(attempt, undecided);
     }
 
@@ -318,15 +321,15 @@ impl Coordinator {
         else {
             return;
         };
-        let was_next = undecided.next_to_lock(ctx.setup.layout) == Some(from);
+        let was_next = undecided.next_to_lock() == Some(from);
         undecided
             .reservations
             .iter_mut()
             .filter(|(lane, _)| *lane == from)
             .for_each(|(_, known)| *known = Some(reservation));
-        if was_next && let Some(lane) = undecided.next_to_lock(ctx.setup.layout) {
+        if was_next && let Some(lane) = undecided.next_to_lock() {
             undecided.backoff = Backoff::new(ctx.now);
-            undecided.propose_to(ctx.setup.layout, outbox, attempt, lane);
+            undecided.propose_to(outbox, attempt, lane);
         }
     }
 
@@ -362,7 +365,7 @@ impl Coordinator {
         assert_eq!(undecided.silent().next(), None, "A2: {attempt:?} lacks a reservation");
         let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
         let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
-        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.setup.layout, here)) {
+        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(undecided.layout, here)) {
             None => (Ok(()), Tags::new()),
             Some(tagging) => match queue.judge(ctx.now, builder, &tagging) {
                 Verdict::Clear => {
@@ -408,7 +411,7 @@ impl Coordinator {
         assert!(reservations.iter().all(|(_, it)| *it < stamp), "A2: {stamp} is behind a reservation");
         assert!(guarded_since < stamp, "A6: {stamp} is behind its own guard");
         if !is_participant {
-            builder.write_atomic(ctx.setup.layout, stamp, shards, Stamp::ZERO, data);
+            builder.write_atomic(builder.layout(), stamp, shards, Stamp::ZERO, data);
             builder.write_tags(ctx, stamp, tags);
         }
         let receipt = pending.record_outcome(ctx, builder, stamp, None);
@@ -426,7 +429,7 @@ impl Coordinator {
         let is_whole = CommitHeader::of(shards, data).is_none();
         let is_in_place = !is_participant
             && is_whole
-            && shards.iter().any(|shard| ctx.setup.layout.lane_at(*shard, stamp) == here);
+            && shards.iter().any(|shard| builder.layout().lane_at(*shard, stamp) == here);
         let logged = builder.agreements.decide(attempt, &decision, is_in_place);
         let unfinished = self.carry_out(ctx.now, builder, attempt, decision, logged);
         unfinished.reply_tos.push(pending.reply_to());
@@ -465,7 +468,7 @@ impl Coordinator {
                 let lanes = parts(pending)
                     .0
                     .iter()
-                    .filter_map(|shard| Some(ctx.setup.layout.lane_at(*shard, stamp?)));
+                    .filter_map(|shard| Some(builder.layout().lane_at(*shard, stamp?)));
                 let parts = anchors(ctx, builder, lanes);
                 builder.on_commit(reply_to.on_commit_with_parts(receipt, parts))
             }
@@ -482,7 +485,7 @@ impl Coordinator {
         let hash_map::Entry::Occupied(mut unfinished) = self.unfinished.entry(attempt) else { return };
         let stamp = unfinished.get().decision.entry.stamp;
         let was_overruled = builder.state.keys.overrules.get(&from).is_some_and(|it| stamp <= it.through);
-        if was_overruled && !unfinished.get().is_shared_by(ctx.setup.layout, builder.stream.lane) {
+        if was_overruled && !unfinished.get().is_shared_by(builder.layout(), builder.stream.lane) {
             unfinished.get_mut().receipt = Receipt::TooOld;
         }
         unfinished.get_mut().awaited.retain(|lane| *lane != from);
@@ -507,9 +510,7 @@ impl Coordinator {
     pub fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
         self.suspects.remove(&lane);
         // The new head is given the whole timeout.
-        for undecided in
-            self.undecided.values_mut().filter(|it| it.asked(ctx.setup.layout).any(|asked| asked == lane))
-        {
+        for undecided in self.undecided.values_mut().filter(|it| it.asked().any(|asked| asked == lane)) {
             undecided.backoff = Backoff::due_now(ctx.now);
         }
         for unfinished in self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane)) {
@@ -534,8 +535,7 @@ impl Coordinator {
             );
             undecided.abort(outbox, attempt);
             if undecided.is_overdue(ctx, &self.heard) {
-                self.suspects
-                    .extend(undecided.asked(ctx.setup.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
+                self.suspects.extend(undecided.asked().map(|lane| (lane, Backoff::due_now(ctx.now))));
             }
             given_up.push(undecided.pending);
         }
@@ -545,7 +545,7 @@ impl Coordinator {
         assert!(self.bytes == 0 || self.under_way() > 0, "B1: a coordinator has bytes, and no attempt");
         for (attempt, undecided) in &mut self.undecided {
             if undecided.backoff.is_due(ctx.now) {
-                undecided.propose(ctx.setup.layout, outbox, *attempt);
+                undecided.propose(outbox, *attempt);
             }
         }
         for (attempt, unfinished) in &mut self.unfinished {
@@ -568,7 +568,7 @@ impl Undecided {
         let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < timeout);
         now - self.backoff.since >= timeout
             && (now - self.pending.arrived >= ctx.setup.tuning.scaled(SLOW_ATTEMPT_TIMEOUT)
-                || !self.asked(ctx.setup.layout).all(is_answering))
+                || !self.asked().all(is_answering))
     }
 
     /// Promise 7: its client may be dead. Nothing else bounds an attempt's age, since each lane with a tag, and each new
@@ -583,35 +583,36 @@ impl Undecided {
     }
 
     /// Whether the lane is asked only in its turn.
-    fn has_turn(&self, layout: Layout, lane: Lane) -> bool {
+    fn has_turn(&self, lane: Lane) -> bool {
         let tagging = self.pending.append.body.tagging().filter(|_| self.locking == Locking::InOrder);
-        tagging.is_some_and(|it| it.lanes(layout).any(|tagged| tagged == lane))
+        tagging.is_some_and(|it| it.lanes(self.layout).any(|tagged| tagged == lane))
     }
 
     /// Lanes that may let it wait are asked one at a time, in ascending order, so that no two attempts wait for each other.
-    fn next_to_lock(&self, layout: Layout) -> Option<Lane> {
-        self.silent().find(|lane| self.has_turn(layout, *lane))
+    fn next_to_lock(&self) -> Option<Lane> {
+        self.silent().find(|lane| self.has_turn(*lane))
     }
 
     /// The silent lanes whose turn it is.
-    fn asked(&self, layout: Layout) -> impl Iterator<Item = Lane> {
-        self.silent().filter(move |lane| !self.has_turn(layout, *lane)).chain(self.next_to_lock(layout))
+    fn asked(&self) -> impl Iterator<Item = Lane> {
+        self.silent().filter(move |lane| !self.has_turn(*lane)).chain(self.next_to_lock())
     }
 
     fn proposed(&self) -> impl Iterator<Item = (Lane, Stamp)> {
         self.reservations.iter().filter_map(|(lane, reservation)| Some((*lane, (*reservation)?)))
     }
 
-    fn propose(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt) {
-        self.asked(layout).for_each(|lane| self.propose_to(layout, outbox, attempt, lane));
+    fn propose(&self, outbox: &mut Outbox, attempt: Attempt) {
+        self.asked().for_each(|lane| self.propose_to(outbox, attempt, lane));
     }
 
-    fn propose_to(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
+    fn propose_to(&self, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
         let shards = parts(&self.pending).0.iter().copied();
-        let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
-        let tagging = self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
+        let shards = shards.filter(|shard| self.layout.lane_of(*shard) == lane).collect();
+        let tagging =
+            self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(self.layout, lane));
         let may_wait = tagging.is_some() && self.locking == Locking::InOrder;
-        assert!(!may_wait || self.next_to_lock(layout) == Some(lane), "A7: lane {lane} is out of turn");
+        assert!(!may_wait || self.next_to_lock() == Some(lane), "A7: lane {lane} is out of turn");
         let proposal = Proposal { attempt, shards, tagging };
         let step = match self.locking {
             Locking::AtOnce => ToParticipant::TryPropose(proposal),

@@ -60,7 +60,7 @@ impl Participant {
                     assert_eq!(stamp.lane(), coordinator, "A1: the lane that stamped {stamp}");
                     assert!(stamp > reservation, "A2: {stamp} is not above its reservation, {reservation}");
                     builder.write_atomic(
-                        ctx.setup.layout,
+                        builder.layout(),
                         entry.stamp,
                         &entry.shards,
                         reservation,

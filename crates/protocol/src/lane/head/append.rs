@@ -126,6 +126,13 @@ impl Head {
         if !self.has_room(ctx) {
             return Err((BlockedOn::Room, pending));
         }
+        if !self.has_split_for(ctx, pending.append.placing.added_lanes) {
+            reached!("an append waited for its lane to make a split");
+            return Err((BlockedOn::Clock, pending));
+        } else if self.awaits_handover() {
+            reached!("an append waited for a handover");
+            return Err((BlockedOn::Lane, pending));
+        }
         let append = &pending.append;
         self.builder.state.dedup.prepare_for((pending.principal, append.id.writer));
         // A duplicate is looked for before any refusal.
@@ -198,7 +205,7 @@ impl Head {
                 self.builder.on_commit(pending.reply_to().on_commit(receipt));
             }
             (Ok(_), Body::Atomic { shards, .. })
-                if self.coordinator.suspects_any(ctx.setup.layout, shards) =>
+                if self.coordinator.suspects_any(self.builder.layout(), shards) =>
             {
                 return Err((BlockedOn::Lane, pending));
             }
@@ -246,7 +253,7 @@ impl Head {
     fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<Validated, Refusal> {
         let append = &pending.append;
         let (layout, require) =
-            (ctx.setup.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
+            (self.builder.layout(), |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
         let (mut count, mut unknown_shard, known) = (0, None, &self.builder.state.shard_counts);
         let bytes = match &append.body {
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
@@ -268,7 +275,7 @@ impl Head {
                 batch.len()
             }
             Body::Claim(key, _) => {
-                require(layout.home(key.hash.0) == self.lane)?;
+                require(layout.home_of_key(*key) == self.lane)?;
                 count = 1;
                 0
             }
@@ -358,7 +365,7 @@ pub(super) enum BlockedOn {
     Agreement,
     /// For an earlier batch, or for another lane's clock. This is rare.
     Clock,
-    /// For a silent lane to come back, for this lane's keys to be fetched, or for news of a topic. Thousands may wait
+    /// For a silent lane to come back, for this lane's keys or its handover, or for news of a topic. Thousands may wait
     /// for this, so they are tried again only when it happens.
     Lane,
 }

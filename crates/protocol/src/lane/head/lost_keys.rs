@@ -50,7 +50,7 @@ pub(super) fn unless_lost(
     log_overrules(ctx, builder);
     // Keys of a raised topic had other shards once, and the lane does not know which count placed the entry.
     let may_have_held = |lane: Lane| {
-        placing.keys.is_some() || shards.iter().any(|shard| ctx.setup.layout.lane_at(*shard, stamp) == lane)
+        placing.keys.is_some() || shards.iter().any(|shard| builder.layout().lane_at(*shard, stamp) == lane)
     };
     let overrules = builder.state.keys.overrules.iter();
     let mut overrules =

@@ -13,6 +13,7 @@
 
 mod append;
 mod drain;
+mod handover;
 mod key_clock;
 mod lending;
 mod lost_copies;
@@ -27,10 +28,11 @@ use std::collections::VecDeque;
 
 use sennit_wire::{
     Anchor, Epoch, EpochVector, Generation, Lane, NodeId, Position, Principal, Receipt, Refusal, Request,
-    ReservationReport, Response, Stamp, Time, WriterId,
+    ReservationReport, Response, Stamp, Time, WriterId, WriterState,
 };
 
 use self::append::{BlockedOn, WaitQueue};
+use self::handover::Handovers;
 use self::key_clock::KeyClock;
 pub(crate) use self::lending::{CommittedRun, Opening};
 pub(crate) use self::lost_copies::can_mark_lost_copies;
@@ -67,6 +69,7 @@ pub(crate) struct Head {
     pipeline: Pipeline,
     wait_queue: WaitQueue,
     shard_queries: Vec<ShardQuery>,
+    handovers: Handovers,
     read_index: ReadIndex,
     fence_requests: FenceRequestCache,
     key_clock: KeyClock,
@@ -148,6 +151,7 @@ impl Head {
             pipeline,
             wait_queue: WaitQueue::default(),
             shard_queries: Vec::new(),
+            handovers: Handovers::default(),
             read_index: ReadIndex::default(),
             fence_requests: FenceRequestCache::default(),
             key_clock: KeyClock::new(ctx.now),
@@ -201,7 +205,7 @@ impl Head {
         if !self.builder.state.dedup.has_room_for(name) {
             return ctx.respond(to, Response::Refused { id, refusal: Refusal::TooManyWriters });
         }
-        if !self.has_room(ctx) {
+        if !self.has_room(ctx) || self.awaits_handover() {
             return ctx.respond(to, Response::Retry { lane: self.lane });
         }
         let newest = self.builder.state.dedup.writer_state(name, Stamp::ZERO).incarnation;
@@ -217,7 +221,8 @@ impl Head {
         }
         let fence = self.builder.stamp(ctx.now, Stamp::ZERO, 1);
         let state = &self.builder.state;
-        let writer_state = Box::new(state.numberings.complete(name, state.dedup.writer_state(name, fence)));
+        let known = state.numberings.complete(name, state.dedup.writer_state(name, fence));
+        let writer_state = Box::new(WriterState { regions_fence: self.builder.fence(), ..known });
         assert_eq!(writer_state.incarnation, newest.max(incarnation), "D4: a fence only rises");
         self.builder.on_commit(OnCommit::Respond(to, Response::Fenced { id, writer_state }));
     }
@@ -254,6 +259,8 @@ impl Head {
             HeadMessage::ShardUnknown { region, shard, asked } => {
                 self.handle_shard_unknown(region, shard, asked)
             }
+            HeadMessage::HandoverQuery(query) => self.handle_handover_query(query),
+            HeadMessage::Handover(page) => self.handle_handover(ctx, *page),
             HeadMessage::DeletedQuery => ctx.send_to_head(
                 ctx.setup.layout.epoch_lane(),
                 HeadMessage::Deleted(self.lane, log.state.deleted_shards),
@@ -324,6 +331,10 @@ impl Head {
     /// the record after the next, so they are stamped last in their record. Then they hold back none of its entries,
     /// nor the decisions that were stamped meanwhile.
     fn take_proposals(&mut self, ctx: &mut NodeContext) {
+        if self.awaits_handover() {
+            // Their coordinators will propose the rest again.
+            return self.proposals.truncate(MAX_PROPOSALS);
+        }
         for (from, proposal) in std::mem::take(&mut self.proposals) {
             self.handle_atomic(ctx, from, AtomicMessage::ToParticipant(proposal));
         }
@@ -442,6 +453,7 @@ impl Head {
         if !self.pipeline.is_at_hard_limit() && !self.pipeline.awaits_disk(ctx) {
             self.retry_tag_waiters(ctx);
         }
+        self.advance_handovers(ctx, log);
         self.retry_waiting(ctx);
         self.advance_wanted_clock(ctx);
         if self.pipeline.is_active(ctx) {

@@ -49,7 +49,7 @@ impl LaneProgress {
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
             index: ctx.tip(log.lane).position.index,
-            awaits_handover: false,
+            awaits_handover: log.state.awaits_handover(ctx.setup.layout, log.lane),
         }
     }
 }

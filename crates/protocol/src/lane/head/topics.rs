@@ -18,7 +18,7 @@ use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
 use crate::messages::{ConnectionId, HeadMessage, HeadTime, LaneTopics};
-use crate::state::{Change, bit};
+use crate::state::{Change, LaneState, bit};
 use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
 
 /// Each costs every region a record. An append that finds no room for its own is only told to retry.
@@ -112,9 +112,7 @@ impl Head {
 
     /// Logs those that are news. There are no more of them than the catalogue has, even if the head cannot commit.
     pub(super) fn send_known_topics(&self, ctx: &mut NodeContext) {
-        let state = &self.builder.state;
-        let counts = state.shard_counts.from(TopicId(0)).map(|(topic, count)| (topic, count.0)).collect();
-        let topics = LaneTopics { counts, raised: state.raised_topics.clone().into_iter().collect() };
+        let topics = known_topics(&self.builder.state);
         ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::KnownTopics(self.lane, topics));
     }
 
@@ -133,6 +131,11 @@ impl Head {
             }
         }
     }
+}
+
+pub(super) fn known_topics(state: &LaneState) -> LaneTopics {
+    let counts = state.shard_counts.from(TopicId(0)).map(|(topic, count)| (topic, count.0)).collect();
+    LaneTopics { counts, raised: state.raised_topics.clone().into_iter().collect() }
 }
 
 fn living_regions(ctx: &NodeContext) -> impl Iterator<Item = Origin> {

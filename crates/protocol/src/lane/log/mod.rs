@@ -297,7 +297,7 @@ impl Log {
     /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.newest());
-        let splits = self.state.splits.len();
+        let known = (self.state.splits.len(), ctx.tip(self.lane).fence);
         while let Some(record) = ctx.store.commit_next(self.lane, through) {
             let (lane, position) = (self.lane, record.position());
             assert!(position.index <= through, "R5: lane {lane} committed {position:?}, beyond {through}");
@@ -307,7 +307,7 @@ impl Log {
             self.time_commit(ctx, record.stream_state());
             self.apply_trims(ctx);
         }
-        ctx.known.may_have_new_splits |= self.state.splits.len() != splits;
+        ctx.known.may_have_new_splits |= (self.state.splits.len(), ctx.tip(self.lane).fence) != known;
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
         if self.state.successions.newest() != succession
             && self.has_lost_copy(ctx, &AdmittedHistories::default())

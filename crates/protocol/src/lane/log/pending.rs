@@ -55,9 +55,11 @@ impl PendingAppend {
         self.append.placing.fence.is_some_and(|fence| fence < builder.fence())
     }
 
-    /// K4: refuses an append whose keys may have moved since it was placed.
+    /// K4 and X1: refuses an append whose keys or shards may have moved since it was placed.
     pub fn check_placing(&self, builder: &RecordBuilder) -> Result<(), Refusal> {
-        let is_outdated = self.append.placing.is_only_for_repeat || self.is_behind_fence(builder);
+        let placing = &self.append.placing;
+        let is_behind_split = placing.added_lanes != builder.layout().added_lanes();
+        let is_outdated = placing.is_only_for_repeat || self.is_behind_fence(builder) || is_behind_split;
         if is_outdated { Err(Refusal::Resized(builder.fence())) } else { Ok(()) }
     }
 
@@ -77,7 +79,7 @@ impl PendingAppend {
         self.check_placing(builder)?;
         builder.state.dedup.check_fence((self.principal, self.append.id.writer))?;
         match &self.claim {
-            Some(claim) if !builder.state.keys.has_room_for(claim, ctx.key_capacity()) => {
+            Some(claim) if !builder.state.keys.has_room_for(claim, ctx.key_capacity(builder.stream.lane)) => {
                 reached!("a lane had no room for a key");
                 Err(Refusal::TooManyKeys)
             }
@@ -118,6 +120,15 @@ impl PendingAppend {
         assert!(id.serial >= *confirmed, "D1: {id:?} is one that its client has confirmed");
         assert!(stamp > *after || refusal == Some(Refusal::UnknownContext), "D3: {stamp} precedes {after}");
         if refusal.is_none() {
+            assert!(
+                builder.state.has_its_shards(builder.layout(), builder.stream.lane),
+                "X3: {id:?} came before the handover"
+            );
+            assert_eq!(
+                self.append.placing.added_lanes,
+                builder.layout().added_lanes(),
+                "X1: the layout of {id:?}"
+            );
             assert_ne!(status, DedupStatus::OutOfOrder, "D2: {id:?} overtook an earlier batch");
             assert_eq!(status, DedupStatus::New, "D3: {id:?} may have been forgotten");
             assert_eq!(dedup.check_fence((self.principal, id.writer)), Ok(()), "D4: {id:?} is fenced");

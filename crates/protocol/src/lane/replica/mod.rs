@@ -485,7 +485,7 @@ impl Replica {
             },
             final_epoch: self.as_head().and_then(|head| head.final_epoch(ctx)),
             keys: self.log.state.keys.len(),
-            key_capacity: ctx.key_capacity(),
+            key_capacity: ctx.key_capacity(self.log.lane),
             refuses_producers: self.as_head().map(|head| head.draft()).is_some_and(|draft| {
                 let capacity = ctx.setup.tuning.remembered_producers as usize;
                 draft.state.producers.is_refusing(capacity, draft.producer_time_ms())

@@ -3,6 +3,7 @@
 use sennit_wire::{Admissions, Epoch, EpochVector, Record, Shard, Stream, Wire, chunks};
 
 use crate::context::NodeContext;
+use crate::state::KEPT_ADMISSIONS;
 
 /// Those that a local stream has logged after `epoch`, or as many of the last as are in memory.
 pub(super) fn logged_after(ctx: &NodeContext, stream: Stream, epoch: Epoch, most: usize) -> Admissions {
@@ -15,7 +16,8 @@ pub(super) fn logged_after(ctx: &NodeContext, stream: Stream, epoch: Epoch, most
         && let Some(record) = stream.recent(index)
         && let Some(before) = stream.recent(record.first_index() - 1).filter(|it| it.index() < index)
         && (!may_skip || before.stream_state().fence == record.stream_state().fence)
-        && let Some(logged) = logged_in(record)
+        // So many may follow a leap, as in the record with which a new lane enters its first epoch.
+        && let Some(logged) = logged_in(record).filter(|it| (it.len() as u64) < KEPT_ADMISSIONS)
     {
         admissions.list.extend(logged);
         admissions.after = Admissions::starting_at(before.stream_state()).after;

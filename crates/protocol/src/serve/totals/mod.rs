@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Answer, Found, Query, Ticket, Want};
 use sennit_wire::{
-    CountAt, Counting, EpochVector, Lane, MAX_COUNTED_SHARDS, Refusal, Response, RunOffset, Seek, Selection,
-    Shard, Stamp, Stream, watermark,
+    CountAt, Counting, Epoch, Lane, MAX_COUNTED_SHARDS, Refusal, Response, RunOffset, Seek, Selection, Shard,
+    Stamp, Stream, watermark,
 };
 
 use self::tallier::{MAX_ROWS, Tallier};
@@ -99,8 +99,7 @@ impl Counter {
             let Response::Receipt { lane, id, .. } = receipt else {
                 unreachable!("a run is answered by a receipt")
             };
-            let mut offset =
-                Box::new(RunOffset { counted: place.local_entries, rest: EpochVector::default() });
+            let mut offset = Box::new(RunOffset { counted: place.local_entries, ..RunOffset::default() });
             for (origin, epoch) in place.deps.iter() {
                 let count = || {
                     self.count_at_once(
@@ -116,6 +115,11 @@ impl Counter {
                     None => offset.rest[origin] = epoch,
                 }
             }
+            if lane > ctx.setup.layout.epoch_lane() {
+                offset.in_ancestors = place.deps;
+                { offset.rest }.iter().for_each(|(origin, _)| offset.in_ancestors[origin] = Epoch(0));
+                offset.in_ancestors[ctx.setup.origin] = ctx.tip(lane).clock.epoch();
+            }
             ctx.respond(to, Response::RunOffset { lane, id, offset });
             ctx.respond(to, receipt);
         }
@@ -129,8 +133,8 @@ impl Counter {
         shard: Shard,
         at: Stamp,
     ) -> Option<u64> {
-        // With a stagger, another lane has this origin's entries of the shard.
-        if !ctx.setup.layout.of(stream.origin).has_held(stream.lane, shard) {
+        // With a stagger, or while one of the two regions has yet to split, another lane has this origin's newest entries.
+        if ctx.setup.layout.of(stream.origin).as_of(at.epoch()).lane_of(shard) != stream.lane {
             return None;
         }
         let counting = self

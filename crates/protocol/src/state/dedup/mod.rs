@@ -54,6 +54,14 @@ type WriterKey = (Principal, WriterId);
 /// A named writer, whatever its incarnation.
 pub(crate) type WriterName = (Principal, u64);
 
+/// What a lane must know to refuse a named writer's earlier openings.
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct WriterFence {
+    pub name: WriterName,
+    incarnation: u64,
+    is_interrupted: bool,
+}
+
 /// The outcome of one append, as a record holds it.
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct AppendOutcome {
@@ -242,6 +250,22 @@ impl DedupTable {
             }
         });
         self.names.close_beyond(MAX_OPEN_WEIGHT);
+    }
+
+    pub fn fences_after(&self, after: Option<WriterName>, limit: usize) -> Vec<WriterFence> {
+        let fence = |(name, it): (_, NamedWriterState)| WriterFence {
+            name,
+            incarnation: it.incarnation,
+            is_interrupted: it.interrupted,
+        };
+        self.names.page_after(after, limit, |_| true).into_iter().map(fence).collect()
+    }
+
+    /// Takes on a parent's fence. The lane may have lost the writer's appends, if it `was_overruled`.
+    pub fn inherit(&mut self, fence: WriterFence, was_overruled: bool) {
+        self.fence(fence.name, fence.incarnation);
+        self.names
+            .update(fence.name, None, |named| named.interrupted = fence.is_interrupted || was_overruled);
     }
 
     pub fn interrupt_all(&mut self) {

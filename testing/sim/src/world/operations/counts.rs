@@ -31,7 +31,7 @@ impl World {
     }
 
     pub(super) fn true_count(&self, shard: Shard, origin: Origin, through: Stamp) -> u64 {
-        let streams = self.cluster.layout().streams_of(shard, origin);
+        let streams = self.layout().streams_of(shard, origin);
         let chunks =
             streams.flat_map(|stream| self.checks.commits.records(stream)).flat_map(|record| record.chunks());
         let entries = chunks.filter(|chunk| chunk.shard == shard).flat_map(|chunk| chunk.entries()).flatten();

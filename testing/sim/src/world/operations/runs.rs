@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use sennit::{PendingRun, Run, RunReceipt};
-use sennit_wire::{Origin, RunOffset, Stamp};
+use sennit_wire::{Origin, RunOffset, Stamp, Stream};
 
 use super::SessionId;
 use crate::World;
@@ -61,7 +61,12 @@ impl World {
                 );
                 assert!(is_right, "D6: a run's repeat got another answer: {repeat:?} for {first}");
             }
-            let Some(RunOffset { counted, rest }) = offset else { continue };
+            let Some(RunOffset { counted, rest, in_ancestors }) = offset else { continue };
+            let counted = in_ancestors.iter().fold(counted, |sum, (origin, _)| {
+                let fence =
+                    self.layout().first_epoch(Stream { lane: first.lane(), origin }).expect("it has split");
+                sum + self.true_count(shard, origin, Stamp::start_of(fence))
+            });
             let offset = rest.iter().fold(counted, |sum, (origin, epoch)| {
                 sum + self.true_count(shard, origin, Stamp::end_of(epoch))
             });
