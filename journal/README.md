@@ -102,6 +102,7 @@ Older entries use earlier words:
 | 292 | [One table of paths](292-one-table-of-paths.md) | In use |
 | 371 | [A lane's old feeds overlap its new ones](371-old-feeds-overlap-new-ones.md) | In use |
 | 506 | [The balancer keeps still when a move would cost more than it gains](506-the-balancer-moves-less.md) | In use |
+| 725 | [A machine gets load by what it can carry](725-weights.md) | In use |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) | In use |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |

@@ -96,6 +96,8 @@ pub struct ControllerReport {
     pub draining: Vec<NodeId>,
     /// Nodes that have been slow, and get no lanes until they pass probes.
     pub set_aside: Vec<NodeId>,
+    /// What a byte counts for on this node. It is over 100 if the node has been late, and so gets less load.
+    pub weight_percent: u16,
     pub forgotten: Vec<NodeId>,
     /// Nodes that are down and are not waited for: on an operator's word, and after `exclude_after`.
     pub excluded: Vec<NodeId>,
@@ -342,6 +344,8 @@ pub struct SchedulerReport {
     pub ingress_delay_us: u64,
     /// How long its heads let appends gather. It is zero while they write them at once.
     pub batch_delay_us: u64,
+    /// On the append path, with its queues: the mean to each peer, and the median of those. None in a lull.
+    pub peer_round_trip_us: Option<u64>,
 }
 
 /// Counts since this process started.

@@ -109,8 +109,12 @@ fn condition(node: &NodeStatus) -> String {
     let notes =
         [(node.draining, ", draining"), (node.forgotten, ", forgotten"), (node.disk_full, ", DISK FULL")];
     let notes: String = notes.iter().filter(|(applies, _)| *applies).map(|(_, note)| *note).collect();
+    let weight = match node.weight > 1.0 {
+        true => format!(", has been late and gets {:.0}% of a share", 100.0 / node.weight),
+        false => String::new(),
+    };
     format!(
-        "up, heads {} of its {} lanes, {used_mib} MiB used, {free_mib} MiB free{notes}",
+        "up, heads {} of its {} lanes, {used_mib} MiB used, {free_mib} MiB free{weight}{notes}",
         node.heads, node.replicas
     )
 }

@@ -143,6 +143,10 @@ pub struct NodeStatus {
     pub excluded: bool,
     /// It has been slow, and gets no lanes until it passes probes.
     pub set_aside: bool,
+    /// It is above 1 if the node has been late, and gets that many times less load than the others.
+    pub weight: f64,
+    /// What messages on the append path take to its peers and back, with their queues. None in a lull.
+    pub round_trip_ms: Option<f64>,
     /// The ranges of history that would be short of a copy without it.
     pub needed_ranges: u64,
     pub needed_bytes: u64,

@@ -563,6 +563,8 @@ impl<'a> RegionReports<'a> {
             kafka: info.kafka.clone(),
             draining: controller.draining.contains(&info.id),
             set_aside: controller.set_aside.contains(&info.id),
+            weight: f64::from(report.map_or(0, |it| it.controller.weight_percent).max(100)) / 100.0,
+            round_trip_ms: report.and_then(|it| it.scheduler.peer_round_trip_us).map(|us| us as f64 / 1e3),
             needed_ranges: report.map_or(0, |report| report.history.needed_ranges),
             needed_bytes: report.map_or(0, |report| report.history.needed_bytes),
             forgotten: controller.forgotten.contains(&info.id),

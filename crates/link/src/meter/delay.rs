@@ -1,4 +1,4 @@
-//! One-way delays between clocks that do not agree, and the least of them in a sliding window.
+//! One-way delays between clocks that do not agree, and the least and the mean of the recent ones.
 
 use std::time::Duration;
 
@@ -59,5 +59,40 @@ impl WindowedMin {
     /// Whether every period has had a sample, so that one pause cannot have delayed them all.
     pub fn is_full(&self, now: Time) -> bool {
         self.least[2].is_some() && now < self.ends + self.period
+    }
+}
+
+/// The mean of the last whole period.
+#[derive(Debug, Default)]
+pub(super) struct PeriodMean {
+    ends: Time,
+    /// The first of this period, the sum of how far each is above that, and how many there are.
+    first: Option<Delay>,
+    above_us: i64,
+    count: i64,
+    last: Option<Delay>,
+}
+
+impl PeriodMean {
+    const PERIOD: Duration = Duration::from_millis(500);
+    const MIN_COUNT: i64 = 4;
+
+    pub fn record(&mut self, now: Time, delay: Delay) {
+        if now >= self.ends {
+            let first = self.first.filter(|_| self.count >= Self::MIN_COUNT && self.is_current(now));
+            let last = first.map(|first| Delay(first.0.wrapping_add((self.above_us / self.count) as u32)));
+            *self = Self { ends: now + Self::PERIOD, last, ..Self::default() };
+        }
+        let first = self.first.get_or_insert(delay);
+        self.above_us += i64::from(delay.0.wrapping_sub(first.0) as i32);
+        self.count += 1;
+    }
+
+    pub fn mean(&self, now: Time) -> Option<Delay> {
+        self.last.filter(|_| self.is_current(now))
+    }
+
+    fn is_current(&self, now: Time) -> bool {
+        now < self.ends + Self::PERIOD
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A queue makes a healthy link look slow, so each measure is one that load does not change. As in BBR
 //! (Cardwell et al., 2016), the round trip is the *least* recent delay, and the rate is bytes over the time in which
-//! the link had something to carry.
+//! the link had something to carry. The *mean* round trip is the exception: it is there to show the queue.
 //!
 //! No message is sent for this. Each one carries a [`LinkStamp`], from which its receiver gets a one-way delay plus the
 //! unknown offset between the two clocks. The offsets of the two directions cancel, as in NTP.
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use sennit_wire::{Time, Wire};
 
-use self::delay::{Delay, WindowedMin};
+use self::delay::{Delay, PeriodMean, WindowedMin};
 use self::rate::{BACKLOG_DELAY, Rate};
 pub use self::rate::{Backlog, Carried};
 
@@ -33,6 +33,8 @@ pub struct LinkStamp {
     sent_us: u32,
     /// The least recent delay in the other direction.
     echo: Option<Delay>,
+    /// The recent mean in that direction, on the measured channel.
+    mean_echo: Option<Delay>,
 }
 
 /// Which ways this node's own traffic may be filling its network card. A queue there says nothing about a link.
@@ -48,6 +50,8 @@ pub struct Meter {
     recent: WindowedMin,
     base: WindowedMin,
     echo: Option<Delay>,
+    mean: PeriodMean,
+    mean_echo: Option<Delay>,
     rate: Rate,
     latest: Option<(Time, Delay)>,
     /// When the first part of an unfinished message came, and how much of it has.
@@ -60,6 +64,8 @@ impl Default for Meter {
             recent: WindowedMin::new(RECENT_PERIOD),
             base: WindowedMin::new(BASE_PERIOD),
             echo: None,
+            mean: PeriodMean::default(),
+            mean_echo: None,
             rate: Rate::default(),
             latest: None,
             unfinished: None,
@@ -70,7 +76,7 @@ impl Default for Meter {
 impl Meter {
     /// For a message to the peer.
     pub fn stamp(&self, now: Time, own: OwnQueues) -> LinkStamp {
-        LinkStamp { sent_us: micros(now), echo: self.least_delay(now, own) }
+        LinkStamp { sent_us: micros(now), echo: self.least_delay(now, own), mean_echo: self.mean.mean(now) }
     }
 
     /// For every message from the peer.
@@ -78,7 +84,7 @@ impl Meter {
         let delay = Delay::between(stamp.sent_us, micros(now));
         self.recent.record(now, delay);
         self.base.record(now, delay);
-        (self.echo, self.latest) = (stamp.echo, Some((now, delay)));
+        (self.echo, self.mean_echo, self.latest) = (stamp.echo, stamp.mean_echo, Some((now, delay)));
     }
 
     /// For a message of the one channel whose rate is measured, after [`Self::handle_stamp`]. Returns how many of its
@@ -88,6 +94,7 @@ impl Meter {
         let delay = Delay::between(stamp.sent_us, micros(now));
         let queued = self.base.least().map_or(Duration::ZERO, |base| delay.above(base));
         self.rate.record(now, new_bytes, queued);
+        self.mean.record(now, delay);
         new_bytes
     }
 
@@ -112,6 +119,11 @@ impl Meter {
     /// None unless messages have lately kept coming both ways.
     pub fn round_trip(&self, now: Time, own: OwnQueues) -> Option<Duration> {
         Some(self.least_delay(now, own)?.and_back(self.echo?))
+    }
+
+    /// What the measured channel's messages have lately taken there and back, with every queue and wait for a core.
+    pub fn mean_round_trip(&self, now: Time) -> Option<Duration> {
+        Some(self.mean.mean(now)?.and_back(self.mean_echo?))
     }
 
     /// None until there have been enough bytes to time.

@@ -23,6 +23,7 @@ impl Pair {
         let stamp = self.near.stamp(self.now, IDLE);
         self.now = self.now + out;
         self.far.handle_stamp(self.far_time(), stamp);
+        self.far.handle_whole(self.far_time(), stamp, 100);
         let stamp = self.far.stamp(self.far_time(), IDLE);
         self.now = self.now + back;
         self.near.handle_stamp(self.now, stamp);
@@ -50,6 +51,15 @@ fn the_round_trip_follows_a_lasting_delay_and_no_passing_one() {
     assert_eq!(pair.round_trip(), None);
     (0..6).for_each(|_| pair.exchange(ms(50), ms(50), 100));
     assert_eq!(pair.round_trip(), Some(ms(100)));
+}
+
+#[test]
+fn the_mean_round_trip_counts_every_wait_and_lapses_in_a_lull() {
+    let mut pair = Pair::warmed();
+    assert_eq!(pair.near.mean_round_trip(pair.now), Some(ms(3)));
+    (0..100).for_each(|turn| pair.exchange(ms(1), ms(2 + turn % 2 * 20), 100));
+    assert!((ms(12)..ms(14)).contains(&pair.near.mean_round_trip(pair.now).unwrap()));
+    assert_eq!(pair.near.mean_round_trip(pair.now + ms(1000)), None);
 }
 
 #[test]

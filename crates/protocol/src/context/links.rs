@@ -242,6 +242,13 @@ impl Links {
             || (self.own_queues(now).is_receiving && !self.peers.values().any(is_on_time))
     }
 
+    /// The median over the peers in its region, so that one slow peer does not make this node seem slow.
+    pub fn mean_round_trip(&self, now: Time) -> Option<Duration> {
+        let mut means = Vec::from_iter(self.peers.values().filter_map(|it| it.meter.mean_round_trip(now)));
+        means.sort_unstable();
+        means.get(means.len().checked_sub(1)? / 2).copied()
+    }
+
     /// The links' part of this node's vitals.
     pub(super) fn vitals(&self, now: Time, map: &ClusterMap) -> Vitals {
         let meters = || map.nodes.keys().filter_map(|node| Some((*node, &self.peers.get(node)?.meter)));
@@ -256,6 +263,7 @@ impl Links {
         let round_trip = round_trips().min().filter(|_| round_trips().count() > 1);
         Vitals {
             round_trip_us: round_trip.map(|it| it.as_micros() as u64),
+            mean_round_trip_us: self.mean_round_trip(now).map(|it| it.as_micros() as u64),
             link_bytes_per_s: meters().filter_map(|(_, meter)| meter.usual_bytes_per_s()).max(),
             backlogs: meters().filter_map(backlog).collect(),
             late_senders: meters()

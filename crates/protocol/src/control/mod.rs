@@ -29,7 +29,7 @@ use crate::config::FolderId;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth, Promise};
-use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, Location, NodeState};
+use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, Location, Member, NodeState};
 use crate::timeouts::{
     HEARTBEAT_INTERVAL, HUNG_DISK_TIMEOUT, SEEN_COMMITS_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK,
 };
@@ -61,6 +61,8 @@ pub(crate) struct Controller {
     pending: PendingCommands,
     prober: Prober,
     churn: Churn,
+    /// What a leader last said that a byte counts for on this node.
+    pub weight_percent: u16,
 }
 
 impl Controller {
@@ -85,6 +87,7 @@ impl Controller {
             pending: PendingCommands::default(),
             prober: Prober::default(),
             churn: Churn::default(),
+            weight_percent: 100,
         }
     }
 
@@ -232,6 +235,7 @@ impl Controller {
             ControlMessage::ProbeAck { probe, sync_us } => {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
+            ControlMessage::Weight(percent) => self.weight_percent = percent,
             ControlMessage::Receiving => ctx.flow.links.handle_receiving(ctx.now, from),
             ControlMessage::Leading(..) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
@@ -294,6 +298,11 @@ impl Controller {
         }
         if leads {
             send(ctx, from, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas));
+        }
+        let member = Member { node: from, boot_id: heartbeat.boot_id };
+        let weight_percent = self.planner.as_ref().and_then(|planner| planner.weight_percent(member));
+        if let Some(percent) = weight_percent.filter(|it| *it != heartbeat.health.weight_percent) {
+            send(ctx, from, ControlMessage::Weight(percent));
         }
         self.detector.handle_heartbeat(ctx.now, from, heartbeat);
     }
@@ -457,6 +466,7 @@ impl Controller {
             awaited: self.required(ctx, &ctx.map).into_iter().filter(is_awaited).collect(),
             draining: ctx.map.nodes_in(NodeState::Draining).collect(),
             set_aside: ctx.map.set_aside.iter().copied().collect(),
+            weight_percent: self.weight_percent,
             forgotten: ctx.map.nodes_in(NodeState::Forgotten).collect(),
             excluded: ctx.map.excluded_by(Exclusion::Manual).collect(),
             timed_out: ctx.map.excluded_by(Exclusion::Automatic).collect(),

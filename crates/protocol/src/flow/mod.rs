@@ -256,7 +256,11 @@ impl Scheduler {
         (u128::from(self.ingress.bytes_per_s) * own / all).max(1) as u64
     }
 
-    pub fn report(&self, interval: &Interval) -> sennit_wire::SchedulerReport {
+    pub fn report(
+        &self,
+        interval: &Interval,
+        peer_round_trip: Option<Duration>,
+    ) -> sennit_wire::SchedulerReport {
         sennit_wire::SchedulerReport {
             egress_bytes_per_s: self.egress.bytes_per_s,
             ingress_bytes_per_s: self.ingress.bytes_per_s,
@@ -264,6 +268,7 @@ impl Scheduler {
             egress_delay_us: self.egress.delay.as_micros() as u64,
             ingress_delay_us: self.ingress.delay.as_micros() as u64,
             batch_delay_us: interval.delay().as_micros() as u64,
+            peer_round_trip_us: peer_round_trip.map(|it| it.as_micros() as u64),
         }
     }
 }

@@ -15,6 +15,8 @@ pub enum ControlMessage {
     /// The leader's answer to a heartbeat.
     /// With the leader's `replicas`, which is in force while the nodes' settings differ.
     Leading(ControllerEpoch, u8),
+    /// With that answer, if the node's weight has changed: what a byte counts for on it, in percent.
+    Weight(u16),
     Raft(ControllerEpoch, Box<RaftMessage>),
     /// Asks for a promise to have done with all earlier controller epoches.
     Prepare(ControllerEpoch),
@@ -82,6 +84,8 @@ pub(crate) struct NodeHealth {
     pub unheard: Vec<NodeId>,
     /// It has a backlog to receive, or its lanes have old entries that a region within reach has yet to admit.
     pub is_behind: bool,
+    /// What a leader last told it.
+    pub weight_percent: u16,
 }
 
 /// Whether a node can use its region's bucket.
@@ -138,6 +142,8 @@ pub(crate) struct Vitals {
     pub recurring_lag_us: u64,
     /// To its nearest peer. A slow node is far from all, and makes no other seem so.
     pub round_trip_us: Option<u64>,
+    /// On the append path, with its queues: the mean to each peer, and the median of those.
+    pub mean_round_trip_us: Option<u64>,
     /// The rate of the fastest link to it.
     pub link_bytes_per_s: Option<u64>,
     pub backlogs: Vec<LinkBacklog>,

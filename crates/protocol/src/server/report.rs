@@ -49,6 +49,7 @@ impl Server {
             unheard: self.unheard(),
             is_behind: self.is_behind(),
             passing_ms: Vec::new(),
+            weight_percent: self.controller.weight_percent,
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),
         }
     }
@@ -170,7 +171,7 @@ impl Server {
             regions,
             unheard: self.unheard(),
             history: self.history.report(ctx.now, &self.replicas),
-            scheduler: ctx.flow.scheduler.report(&ctx.flow.interval),
+            scheduler: ctx.flow.scheduler.report(&ctx.flow.interval, ctx.flow.links.mean_round_trip(ctx.now)),
             totals: ctx.totals.clone(),
             ..Report::default()
         }

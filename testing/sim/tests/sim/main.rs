@@ -97,5 +97,6 @@ mod torn_snapshots;
 mod trims;
 mod unfired;
 mod unheard_raises;
+mod weights;
 mod withdrawals;
 mod wrong_answers;

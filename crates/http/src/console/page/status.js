@@ -104,6 +104,7 @@ function nodeRow(node, status, earlier) {
   const badges = [
     node.excluded && badge("warn", "excluded"),
     node.set_aside && badge("warn", "slow: set aside"),
+    node.weight > 1 && badge("warn", `late: ${Math.round(100 / node.weight)}% of a share`),
     node.draining && badge("plain", "draining"),
     node.disk_full && badge("bad", "disk full"),
     node.disk_read_errors > 0 && badge("bad", plural(node.disk_read_errors, "read error")),

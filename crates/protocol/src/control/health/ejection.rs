@@ -21,9 +21,6 @@ use crate::timeouts::{MAX_PUNCTUAL_LAG, MIN_BACKLOG_AGE, SLOW_DISK_SLACK, SLOW_L
 
 const OUTLIER_FACTOR: u32 = 3;
 
-/// A sync or a round trip passes between threads, and may wait for a core this many times.
-const WAITS_FOR_A_CORE: u32 = 6;
-
 /// Load explains a slow sync if the node has this many times the work of any node whose syncs are quick.
 const OVERLOAD_FACTOR: f64 = 1.25;
 
@@ -55,6 +52,12 @@ impl<'a> Outliers<'a> {
         found
     }
 
+    /// Those of them whose disks hang, which no load explains.
+    pub fn find_hung(&self) -> Vec<(NodeId, &'static str)> {
+        let is_hung = |node: &NodeId| self.view.disk_busy_for(*node) >= self.view.timeout();
+        self.by_sync().into_iter().filter(is_hung).map(|node| (node, "its syncs are slow")).collect()
+    }
+
     /// Whether the whole region syncs so slowly that a wait of this length marks out no node.
     pub fn is_usual(&self, wait: Duration) -> bool {
         self.usual_sync().is_some_and(|usual| !self.is_outlier(wait, usual, SLOW_DISK_SLACK))
@@ -79,7 +82,7 @@ impl<'a> Outliers<'a> {
     }
 
     fn is_outlier(&self, took: Duration, usual: Duration, slack: Duration) -> bool {
-        took > OUTLIER_FACTOR * usual + slack + WAITS_FOR_A_CORE * self.view.detector.region_lag
+        took > OUTLIER_FACTOR * usual + slack + self.view.wait_for_cores()
     }
 
     /// When all slow down at once, some node's floor is the first to rise. By then the latest syncs all have. Some node's

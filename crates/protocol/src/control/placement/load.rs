@@ -5,9 +5,11 @@
 //! another node takes it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
+use super::weights::{Reading, Weights};
 use crate::control::health::view::ClusterView;
 use crate::state::{ClusterMap, Member};
 use crate::timeouts::LOAD_SAMPLE_INTERVAL;
@@ -21,6 +23,7 @@ const IDLE_BYTES_PER_S: f64 = 100_000.0;
 pub(crate) struct Loads {
     seats: BTreeMap<(Lane, usize), Seat>,
     sampled_at: Time,
+    pub weights: Weights,
 }
 
 #[derive(Default)]
@@ -52,12 +55,13 @@ impl Traffic {
     }
 }
 
-/// Each node's work.
-pub(crate) struct Utilisation {
+/// Each node's work, times its weight.
+pub(crate) struct Utilisation<'a> {
     totals: BTreeMap<NodeId, Traffic>,
+    weights: &'a Weights,
 }
 
-impl Utilisation {
+impl Utilisation<'_> {
     pub fn of(&self, node: NodeId) -> f64 {
         self.after(node, Traffic::default(), Traffic::default())
     }
@@ -65,23 +69,35 @@ impl Utilisation {
     /// What it would be if the node gave up some work, and took other work.
     pub fn after(&self, node: NodeId, given: Traffic, taken: Traffic) -> f64 {
         let work = self.totals.get(&node).copied().unwrap_or_default().plus(-1.0, given).plus(1.0, taken);
-        work.size()
+        work.size() * self.weights.of(node)
     }
 
+    /// What it would be with one more seat. A weak node may have no work, and still be the worst to take some.
+    pub fn with(&self, node: NodeId, taken: Traffic) -> f64 {
+        self.after(node, Traffic::default(), taken)
+    }
+
+    fn unweighted(&self, node: NodeId) -> f64 {
+        self.of(node) / self.weights.of(node)
+    }
+
+    /// What every node's would be if all were equal.
     pub fn mean(&self, view: &ClusterView) -> f64 {
-        view.fit.iter().map(|node| self.of(*node)).sum::<f64>() / view.fit.len().max(1) as f64
+        let capacity: f64 = view.fit.iter().map(|node| self.weights.of(*node).recip()).sum();
+        view.fit.iter().map(|node| self.unweighted(*node)).sum::<f64>() / capacity.max(f64::MIN_POSITIVE)
     }
 }
 
 impl Loads {
     pub fn new(now: Time) -> Self {
-        Self { seats: BTreeMap::new(), sampled_at: now }
+        Self { seats: BTreeMap::new(), sampled_at: now, weights: Weights::default() }
     }
 
-    pub fn sample(&mut self, view: &ClusterView, map: &ClusterMap) {
+    /// Returns whether a sample was due.
+    pub fn sample(&mut self, view: &ClusterView, map: &ClusterMap) -> bool {
         let elapsed = view.ctx.now - self.sampled_at;
         if elapsed < LOAD_SAMPLE_INTERVAL {
-            return;
+            return false;
         }
         self.sampled_at = view.ctx.now;
         let mut samples = Vec::new();
@@ -108,6 +124,39 @@ impl Loads {
                 seat.work = seat.work.plus(1.0 / f64::from(seat.samples), sample.plus(-1.0, seat.work));
             }
         }
+        true
+    }
+
+    /// For each sample in which the nodes' delays are their own doing.
+    pub fn weigh(&mut self, view: &ClusterView, map: &ClusterMap) {
+        let utilisation = self.utilisation(map);
+        let reading = |member: &Member| {
+            let health = &view.heartbeat(member.node)?.health;
+            let (vitals, weight) = (&health.vitals, f64::from(health.weight_percent) / 100.0);
+            let sync_us = vitals.sync.map_or(0, |it| it.floor_us.min(it.latest_us));
+            let is_judged = view.fit.contains(&member.node) && !view.is_writing_state(member.node);
+            let places = || map.lanes.iter().filter_map(|it| it.nodes().position(|node| node == member.node));
+            // A node with one seat may have one peer, and either could be the slow one. A heavy node is the likelier.
+            // With no traffic, it shows only how long it waits for a core.
+            let round_trip_us = match weight > 1.0 {
+                true => vitals.mean_round_trip_us.or(Some(vitals.recurring_lag_us)),
+                false => vitals.mean_round_trip_us.filter(|_| places().count() > 1),
+            };
+            let round_trip_us = round_trip_us.filter(|_| is_judged);
+            Some(Reading {
+                member: *member,
+                weight,
+                delay: round_trip_us.map(|us| Duration::from_micros(us.saturating_add(sync_us))),
+                load: utilisation.unweighted(member.node),
+                seats: places().map(|place| 1 << (16 * place.min(3))).sum(),
+            })
+        };
+        let readings = Vec::from_iter(view.alive.values().filter_map(reading));
+        for node in self.weights.sample(view.ctx.now, &readings, view.wait_for_cores()) {
+            reached!("a late node gained weight");
+            let weight = format!("{:.2}", self.weights.of(node));
+            tracing::info!(node = map.name_of(node), weight, "giving a late node less load");
+        }
     }
 
     /// The head's place is 0.
@@ -119,7 +168,7 @@ impl Loads {
         idle.plus(1.0, self.seats.get(&(lane, place)).map(|seat| seat.work).unwrap_or_default())
     }
 
-    pub fn utilisation(&self, map: &ClusterMap) -> Utilisation {
+    pub fn utilisation(&self, map: &ClusterMap) -> Utilisation<'_> {
         let mut totals: BTreeMap<_, Traffic> = BTreeMap::new();
         for (lane, placement) in map.placements() {
             for (place, node) in placement.nodes().enumerate() {
@@ -127,6 +176,6 @@ impl Loads {
                 *total = total.plus(1.0, self.work(lane, place));
             }
         }
-        Utilisation { totals }
+        Utilisation { totals, weights: &self.weights }
     }
 }

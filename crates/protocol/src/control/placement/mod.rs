@@ -4,5 +4,7 @@ pub(crate) mod balance;
 mod candidates;
 pub(crate) mod churn;
 mod growth;
+mod heal;
 pub(crate) mod load;
 pub(crate) mod planner;
+mod weights;

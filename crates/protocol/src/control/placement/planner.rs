@@ -64,6 +64,10 @@ impl Planner {
         }
     }
 
+    pub fn weight_percent(&self, member: Member) -> Option<u16> {
+        self.balance.loads.weights.of_member(member).map(|weight| (100.0 * weight).ceil() as u16)
+    }
+
     pub fn send_orders(&mut self, ctx: &mut NodeContext) {
         self.balance.candidates.send_orders(ctx);
     }
@@ -102,9 +106,10 @@ impl Planner {
         map.is_retiring &= ctx.remote_origins().any(|origin| !map.retired.contains(&origin));
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);
+        self.balance.heal.update(&view);
         self.update_set_aside(&mut view, &mut map);
         Self::compare_with_other_regions(&view, &mut map);
-        self.balance.loads.sample(&view, &map);
+        self.balance.sample(&view, &map);
         if map.lanes.is_empty() {
             self.balance.place_all(&view, &mut map);
         }
@@ -353,7 +358,12 @@ impl Planner {
         }
         let laggards = self.balance.candidates.laggards(view).into_iter();
         let laggards = laggards.map(|node| (node, "it is slow to fetch a lane's state"));
-        for (node, reason) in Outliers::new(view, &map.set_aside).find().into_iter().chain(laggards) {
+        let outliers = Outliers::new(view, &map.set_aside);
+        let slow = match self.balance.heal.is_catching_up() {
+            true => outliers.find_hung(),
+            false => [outliers.find(), self.balance.beyond_help(view)].concat(),
+        };
+        for (node, reason) in slow.into_iter().chain(laggards) {
             if !map.set_aside.contains(&node) && map.set_aside.len() < max_set_aside(map) {
                 reached!("a slow node was set aside");
                 self.set_aside(view, map, node, reason);
