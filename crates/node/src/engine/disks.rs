@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 use std::{io, thread};
 
 use parking_lot::Mutex;
@@ -84,7 +85,10 @@ impl Jobs {
     pub fn run(&self, disk: &dyn Disk, inbox: &Inbox) {
         let mut scratch = Scratch::default();
         while let Some(job) = self.next() {
-            inbox.send(Input::Disk(job.run(disk, &mut scratch)));
+            let began = Instant::now();
+            let mut done = job.run(disk, &mut scratch);
+            done.took = Some(began.elapsed());
+            inbox.send(Input::Disk(done));
         }
     }
 

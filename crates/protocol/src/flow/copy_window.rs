@@ -1,6 +1,6 @@
 //! How many bytes of copies may wait for an fsync. Appends share that write, so it is bounded by the disk's time.
 //!
-//! Signal: how long a write takes while copies wait for room, beside how long one takes otherwise.
+//! Signal: how long a write takes, by the disk's own thread, while copies wait for room, beside how long one takes otherwise.
 //! Action: the window is scaled until such a write takes half as long again, and [`SLACK`] more.
 //! Gauge:  the queue `unsynced_copies`.
 

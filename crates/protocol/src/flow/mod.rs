@@ -122,6 +122,12 @@ impl Scheduler {
         self.paths.remove(&node);
     }
 
+    /// What this process is taking in, from peers and clients together.
+    pub fn record_intake(&mut self, bytes_per_s: u64) {
+        self.start.record_intake(bytes_per_s);
+    }
+
+    /// `took` is the disk's own time. A smaller window does not shorten a wait for a core, and only moves less in each.
     pub fn record_sync(&mut self, took: Duration) {
         self.disk.record(took.as_micros() as i64);
         self.copy_window.record_sync(took, self.inbound_backlog_bytes > 0);

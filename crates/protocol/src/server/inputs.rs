@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
+use sennit_storage::{Answer, BucketOutcome, Done, JobQueue, Ticket};
 use sennit_wire::{
     AdminCommand, Append, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
     Response, Routes, Stamp, Stream, Time,
@@ -423,7 +423,7 @@ impl Server {
     /// A finished write only raises the store's durable LSN. Heads, followers and mirrors see that as they advance.
     fn handle_disk(&mut self, done: Done) {
         let ctx = &mut self.ctx;
-        let durable = ctx.store.durable();
+        let (durable, disk_took) = (ctx.store.durable(), done.took.filter(|_| done.queue() == JobQueue::Log));
         let answered = ctx.store.handle_done(done).unwrap_or_else(|failure| {
             self.lifecycle = Lifecycle::Halted;
             ctx.outputs.push_back(Output::Halt(failure));
@@ -434,7 +434,7 @@ impl Server {
             self.agenda.handle_sync();
         }
         if let Some(took) = ctx.health.handle_disk_job(ctx.now, &ctx.store, has_synced) {
-            ctx.flow.scheduler.record_sync(took);
+            ctx.flow.scheduler.record_sync(disk_took.map_or(took, |it| it.min(took)));
         }
         if let Some((ticket, answer)) = answered {
             self.handle_answer(ticket, answer);

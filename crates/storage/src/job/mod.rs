@@ -9,6 +9,7 @@ pub mod trim_scan;
 pub mod write;
 
 use std::fmt;
+use std::time::Duration;
 
 use self::background::{BackgroundJob, BackgroundOutcome};
 use self::read::{DiskRead, ReadSnapshot};
@@ -47,6 +48,8 @@ pub struct Done {
     pub(crate) outcome: Box<JobOutcome>,
     /// The disk's count when the job ended.
     pub(crate) read_errors: u64,
+    /// How long [`Job::run`] took, if its caller has timed it. That leaves out every wait for the server's thread.
+    pub took: Option<Duration>,
 }
 
 pub(crate) enum JobOutcome {
@@ -82,7 +85,7 @@ impl Job {
         if scratch.0.len() > KEPT_SCRATCH_BYTES {
             *scratch = Scratch::default();
         }
-        Done { outcome: Box::new(outcome), read_errors: disk.read_errors() }
+        Done { outcome: Box::new(outcome), read_errors: disk.read_errors(), took: None }
     }
 }
 

@@ -15,8 +15,8 @@ impl World {
     pub(super) fn begin_job(&mut self, id: NodeId, job: Job) {
         let usual = self.shape.disk_job / 4 + self.random.up_to(self.shape.disk_job * 3 / 4);
         let delay = usual + self.node(id).sync_delay + self.random.up_to(self.node(id).disk_delay);
-        let number = self.random.u64(..);
-        self.node_mut(id).process.as_mut().expect("the job has an owner").jobs.push((number, job));
+        let (number, now) = (self.random.u64(..), self.now);
+        self.node_mut(id).process.as_mut().expect("the job has an owner").jobs.push((number, now, job));
         self.schedule(delay, Event::Disk(id, number));
     }
 
@@ -24,8 +24,8 @@ impl World {
     pub(super) fn finish_job(&mut self, id: NodeId, number: u64) {
         let node = &mut self.nodes[usize::from(id.0)];
         let Some(process) = &mut node.process else { return };
-        let Some(place) = process.jobs.iter().position(|(own, _)| *own == number) else { return };
-        let (_, job) = process.jobs.swap_remove(place);
+        let Some(place) = process.jobs.iter().position(|(own, ..)| *own == number) else { return };
+        let (_, began, job) = process.jobs.swap_remove(place);
         trace!("n{id} finishes {job:?}");
 
         let mut awaited = Vec::new();
@@ -34,12 +34,13 @@ impl World {
             awaited.extend(tails.filter(|record| self.checks.awaits_sync(id, record)).cloned());
         }
         let watched = Watched { disk: &node.disk, awaited, seen: Mutex::default() };
-        let done = self.costs.count_walks(|| job.run(&watched, &mut self.scratch));
+        let mut done = self.costs.count_walks(|| job.run(&watched, &mut self.scratch));
         let seen = watched.seen.into_inner().expect("nothing panicked");
         node.written_bytes += seen.bytes;
         seen.synced.iter().for_each(|record| self.checks.record_synced(id, record));
 
         let bytes_per_s = self.shape.limits.disk_bytes_per_s;
+        done.took = Some(self.now - began);
         if node.disk.is_dead() {
             self.exit(id, &done);
         } else if bytes_per_s.is_none() {
@@ -48,6 +49,7 @@ impl World {
             // A job's size is known only once it has run, so it is the news of its end that waits.
             let takes = transfer_time(seen.bytes + seen.read_bytes, bytes_per_s);
             node.disk_free_at = node.disk_free_at.max(self.now) + takes;
+            done.took = Some(node.disk_free_at - began);
             process.transfers.push((number, done));
             self.agenda.push(node.disk_free_at, Event::DiskTransfer(id, number));
         }

@@ -50,7 +50,7 @@ impl World {
         self.checks.holdings.record_stopped(self.now, id);
         let node = &mut self.nodes[usize::from(id.0)];
         let (jobs, connections) = node.process.take().map(|it| (it.jobs, it.connections)).unwrap_or_default();
-        for (_, job) in jobs {
+        for (_, _, job) in jobs {
             node.disk.revive();
             node.disk.fail_after(self.random.u64(..4));
             drop(job.run(&node.disk, &mut self.scratch));

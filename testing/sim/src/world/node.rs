@@ -71,7 +71,7 @@ pub struct Process {
     is_woken: bool,
     /// When the first request among them came.
     requested_at: Option<Time>,
-    pub jobs: Vec<(u64, Job)>,
+    pub jobs: Vec<(u64, Time, Job)>,
     /// Jobs that have run, but whose bytes the disk is still moving.
     pub transfers: Vec<(u64, Done)>,
     /// The numbers of its jobs that the bucket has yet to finish.

@@ -202,3 +202,30 @@ fn assert_backlog_comes_in_parts(while_held_up: fn(&mut World, SessionId)) {
     let longest = parts.map(<[_]>::len).max().unwrap();
     assert!(longest <= 120, "{longest} remote entries came in a row");
 }
+
+/// BUG-4412. Its waits passed for slow writes, so it stored 160 KiB after each.
+#[test]
+fn a_node_that_waits_for_a_core_does_not_slow_a_catch_up() {
+    let [punctual, late] = [0, 15].map(|wait_ms| {
+        let mut shape = Shape::of(&[3, 3], 3, 3);
+        shape.tuning.unsynced_copy_bytes = sennit_protocol::Tuning::default().unsynced_copy_bytes;
+        let mut world = World::healthy(shape);
+        let [writer, session] = [EAST, FAR].map(|region| world.new_session(region));
+        let (reader, node) =
+            (world.read(session, &[0, 1, 2], Start::Oldest, Until::Forever), world.nodes_of(FAR)[2]);
+        world.isolate(FAR);
+        for turn in 0..1000 {
+            world.append_sized(writer, &[turn % 3], 100_000);
+            world.run_for(Duration::from_millis(4));
+        }
+        world.mend_all();
+        let healed = world.now();
+        while world.reading(reader).delivered.len() < 1000 && world.now() - healed < Duration::from_secs(20) {
+            world.pause(node, Duration::from_millis(wait_ms));
+            world.run_for(Duration::from_millis(16));
+        }
+        world.now() - healed
+    });
+    println!("100 MB took {punctual:?}, and {late:?} on a node that waits");
+    assert!(late < 2 * punctual, "{late:?} beside {punctual:?}");
+}
