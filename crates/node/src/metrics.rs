@@ -3,6 +3,7 @@
 //! Most are read from the server's [`Report`] at each scrape, so they cost nothing in between.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -20,7 +21,9 @@ use sennit::{GroupError, GroupStatus, TopicSize};
 use sennit_gateway::PoolMetrics;
 use sennit_protocol::{Channel, QueueSize};
 use sennit_transport::StripedStream;
-use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
+use sennit_wire::{
+    AppendId, Cluster, CopyReport, CopyWait, Lane, NodeId, Origin, Receipt, Report, Request, Response,
+};
 
 use crate::diagnostics::STDERR;
 use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
@@ -340,7 +343,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 35] {
+    fn gauges(&self) -> [(&str, &str, f64); 38] {
         let Report { disk, bucket, replicas, routes, controller, history, scheduler, peak_rss_bytes, .. } =
             &self.report;
         let wanted = usize::from(controller.replicas_wanted);
@@ -365,6 +368,27 @@ impl Scrape {
                 "set_aside",
                 "1 if it has been slow, and gets no lanes",
                 controller.set_aside.contains(&self.report.node).into(),
+            ),
+            (
+                "weight",
+                "Above 1 if it has been late, and gets that many times less load than the others",
+                f64::from(controller.weight_percent) / 100.0,
+            ),
+            (
+                "peer_round_trip_seconds",
+                "What messages on the append path take to its peers and back, with their queues. 0 in a lull",
+                scheduler.peer_round_trip_us.unwrap_or(0) as f64 / 1e6,
+            ),
+            (
+                "unclosed_seconds",
+                "The age of the oldest entry in its lanes whose epoch is not closed there, and so cannot be shipped",
+                seconds(
+                    replicas
+                        .iter()
+                        .filter_map(|it| Some(it.oldest_after(it.tip.closed)?.age_ms))
+                        .max()
+                        .unwrap_or(0),
+                ),
             ),
             (
                 "history_ranges",
@@ -483,7 +507,7 @@ impl Scrape {
     }
 
     /// These have a value for each other region, under the label `from`.
-    fn region_gauges(&self) -> [(&str, &str, RegionGauge); 2] {
+    fn region_gauges(&self) -> [(&str, &str, RegionGauge); 3] {
         [
             ("region_reachable", "Whether the other region answers", |report, from| {
                 report.regions.iter().any(|region| region.origin == from && region.reachable).into()
@@ -497,7 +521,17 @@ impl Scrape {
                         .sum::<u64>() as f64
                 },
             ),
+            (
+                "unadmitted_epochs",
+                "Epochs of the other region that all of this node's lanes have copied, and that are not yet readable",
+                |report, from| unadmitted_epochs(report, from) as f64,
+            ),
         ]
+    }
+
+    fn node_name(&self, node: NodeId) -> String {
+        let listed = self.cluster.nodes().map(|(_, info)| info).chain(&self.report.routes.nodes);
+        { listed }.find(|it| it.id == node).map_or_else(|| format!("node-{node}"), |it| it.name.clone())
     }
 
     fn region_name(&self, origin: Origin) -> String {
@@ -531,6 +565,16 @@ impl Collector for Scrape {
                 ConstGauge::new(value(&self.report, region.origin)).encode(family.encode_family(&labels)?)?;
             }
         }
+        let help = "Entries that a peer has offered and this node has not stored, by what they wait for";
+        let mut family = page.encode_descriptor("uncopied_entries", help, None, MetricType::Gauge)?;
+        for ((from, peer, wait), entries) in uncopied_entries(&self.report) {
+            let labels = [
+                ("from", self.region_name(from)),
+                ("peer", self.node_name(peer)),
+                ("waits_for", wait.name().into()),
+            ];
+            ConstGauge::new(entries as f64).encode(family.encode_family(&labels)?)?;
+        }
         // The origin exports this, because in a split the other region cannot know what it misses.
         let help = "The age of the oldest entry from here that the other region is not known to have";
         let mut family = page.encode_descriptor("lag_seconds", help, None, MetricType::Gauge)?;
@@ -546,6 +590,26 @@ impl Collector for Scrape {
 fn copies(report: &Report, from: Origin) -> impl Iterator<Item = &CopyReport> {
     let heads = report.replicas.iter().filter(|replica| replica.head);
     heads.flat_map(|head| &head.copies).filter(move |copy| copy.origin == from)
+}
+
+/// Epochs after the last with an entry are left out, since nothing hurries to admit them.
+fn unadmitted_epochs(report: &Report, from: Origin) -> u64 {
+    let tips =
+        || report.replicas.iter().flat_map(|it| &it.copies).filter(|it| it.origin == from).map(|it| it.tip);
+    let copied = tips().map(|tip| tip.closed).min().min(tips().map(|tip| tip.newest_entry).max());
+    let admitted = report.replicas.iter().map(|it| it.tip.deps[from]).max();
+    copied.zip(admitted).map_or(0, |(copied, admitted)| copied.0.saturating_sub(admitted.0))
+}
+
+fn uncopied_entries(report: &Report) -> BTreeMap<(Origin, NodeId, CopyWait), u64> {
+    let mut sums = BTreeMap::new();
+    for copy in report.replicas.iter().flat_map(|replica| &replica.copies) {
+        if let Some(peer) = copy.source_node {
+            *sums.entry((copy.origin, peer, copy.waits_for)).or_default() +=
+                copy.offered.entries.saturating_sub(copy.tip.entries);
+        }
+    }
+    sums
 }
 
 fn seconds(milliseconds: u64) -> f64 {

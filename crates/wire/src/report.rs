@@ -271,6 +271,30 @@ pub struct CopyReport {
     pub offered: StreamState,
     /// The region that is feeding it, if any is answering.
     pub source: Option<Origin>,
+    pub source_node: Option<NodeId>,
+    pub waits_for: CopyWait,
+}
+
+/// What keeps a copy that is behind from going faster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub enum CopyWait {
+    /// The node that sends it, or the link from there.
+    #[default]
+    Source,
+    /// This node has slowed it, because appends were queueing.
+    Pacer,
+    /// Its records have arrived, and are not yet stored.
+    Disk,
+}
+
+impl CopyWait {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Source => "source",
+            Self::Pacer => "pacer",
+            Self::Disk => "disk",
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

@@ -3,6 +3,7 @@
 use sennit_wire::{Epoch, Lane, Origin, StreamState};
 use serde::Serialize;
 
+use super::holdup::Holdup;
 use super::region::RegionReports;
 
 /// Lag below this is the link's own, and needs no explaining.
@@ -25,6 +26,8 @@ pub struct Lag {
     pub reachable: bool,
     /// What is holding it back, if anything is.
     pub cause: Option<String>,
+    /// The stage that adds most to a lag of a second or more, if both regions answer and can reach each other.
+    pub holdup: Option<Holdup>,
     /// Some missing entry is older than all of its lane's processes. A clock that was fast may have dated it.
     #[serde(skip)]
     pub(super) is_untimed: bool,
@@ -106,8 +109,11 @@ impl Lag {
             caught_up: lanes.iter().all(|lane| lane.caught_up),
             reachable: !is_impostor && to.views_of(origin).any(|view| view.reachable),
             cause: None,
+            holdup: None,
             is_untimed: lanes.iter().any(|lane| lane.is_untimed),
         };
+        let is_notable = lag.reachable && lag.lag_ms >= NOTABLE_MS;
+        lag.holdup = from.filter(|_| is_notable).and_then(|from| Holdup::find(from, to, admitted));
         // Regions that have all lost the origin still pull from each other, but nothing new comes of it.
         let reaches = |relay: &RegionReports| relay.views_of(origin).any(|view| view.reachable);
         let is_relay = |source: &Origin| *source != origin && region(*source).is_none_or(reaches);
@@ -137,6 +143,7 @@ impl Lag {
                 lanes.iter().max_by_key(|lane| lane.lag_ms).filter(|lane| lane.lag_ms >= NOTABLE_MS);
             waiting
                 .or(relay.map(|relay| format!("relayed by {relay}")))
+                .or(lag.holdup.as_ref().map(Holdup::to_string))
                 .or(slowest.map(|slowest| format!("{} is behind", to.lane_name(slowest.lane))))
         };
         lag

@@ -2,6 +2,7 @@
 
 mod display;
 mod growth;
+mod holdup;
 mod lag;
 mod region;
 mod settings;
@@ -14,6 +15,7 @@ use futures::future::join_all;
 use sennit_wire::{Cluster, NodeInfo, Origin, Outage, Rejection, Report};
 use serde::Serialize;
 
+pub use self::holdup::{Holdup, Stage};
 pub use self::lag::Lag;
 use self::region::RegionReports;
 pub use self::settings::SettingsStatus;

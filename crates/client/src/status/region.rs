@@ -120,8 +120,14 @@ impl<'a> RegionReports<'a> {
     }
 
     fn node_name(&self, node: NodeId) -> String {
-        let listed = self.nodes.iter().find(|(info, _)| info.id == node);
-        listed.map_or_else(|| format!("node-{node}"), |(info, _)| info.name.clone())
+        self.known_name(node).unwrap_or_else(|| format!("node-{node}"))
+    }
+
+    /// The name of a node of this region, or of any that the asker's cluster file has.
+    pub fn known_name(&self, node: NodeId) -> Option<String> {
+        let listed =
+            self.nodes.iter().map(|(info, _)| info).chain(self.cluster.nodes().map(|(_, info)| info));
+        listed.filter(|info| info.id == node).map(|info| info.name.clone()).next()
     }
 
     fn node_names(&self, nodes: &[NodeId]) -> Vec<String> {
@@ -138,8 +144,12 @@ impl<'a> RegionReports<'a> {
 
     /// The reports of the lane's routed replicas, the head first.
     pub fn replicas(&self, lane: Lane) -> impl Iterator<Item = &'a ReplicaReport> {
+        self.replicas_by_node(lane).map(|(_, replica)| replica)
+    }
+
+    pub fn replicas_by_node(&self, lane: Lane) -> impl Iterator<Item = (NodeId, &'a ReplicaReport)> {
         let members = self.route(lane).into_iter().flat_map(|route| &route.replicas);
-        members.filter_map(move |node| self.replica(*node, lane))
+        members.filter_map(move |node| Some((*node, self.replica(*node, lane)?)))
     }
 
     /// Why the lane is not serving in its routed generation, if it is not.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::NodeId;
+use sennit_wire::{CopyWait, NodeId};
 
 use super::inflow::{Demand, Inflow};
 use super::shared_credit::max_windows;
@@ -85,6 +85,10 @@ impl Sessions {
             tracing::info!(target: DIAGNOSTICS, source = ctx.node_name(key.node), ?through, "pulling along a new path");
         }
         inflow
+    }
+
+    pub fn wait_of(&self, receiver: &MirrorReceiver) -> CopyWait {
+        self.inflows.get(&receiver.session()).map(Inflow::wait).unwrap_or_default()
     }
 
     pub fn record_stored(&mut self, key: SessionKey, bytes: u64) {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use sennit::status::Lag;
+use sennit::status::{Lag, Stage};
 use sennit_protocol::messages::{HistoryMessage, Message};
-use sennit_sim::{Death, Party, Shape, World};
+use sennit_sim::{Death, Envelope, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -314,4 +314,47 @@ fn a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off() {
     }
     assert_eq!(holders(&world).into_iter().filter(|node| *node != needed).count(), 3);
     world.finish();
+}
+
+#[test]
+fn a_lag_is_put_down_to_its_stage_its_lane_and_its_nodes() {
+    for stage in [Stage::Closing, Stage::Shipping, Stage::Copying, Stage::Admitting] {
+        let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+        let (session, lane) = (world.new_session(EAST), Lane(1));
+        let (there, here) = (world.replicas(EAST, lane), world.replicas(CENTRAL, lane));
+        let is_shipped =
+            move |it: &Envelope| it.shipment().is_some_and(|it| it.stream == Stream { lane, origin: EAST });
+        let (gateway, next) = (here[1], here[2]);
+        let epoch_head = world.replicas(CENTRAL, Lane(2))[0];
+        match stage {
+            Stage::Closing => {
+                let east = Vec::from_iter(there.iter().copied().map(Party::Node));
+                world.drop_messages(move |it| {
+                    east.contains(&it.to) && it.to_head().is_some_and(|it| it.0 == lane)
+                });
+            }
+            Stage::Shipping => world.drop_messages(is_shipped),
+            Stage::Copying => world.drop_messages(move |it| is_shipped(it) && it.to == Party::Node(next)),
+            Stage::Admitting => world.drop_messages(move |it| {
+                it.to == Party::Node(epoch_head) && it.to_head().is_some_and(|it| it.0 == Lane(2))
+            }),
+        }
+        for turn in 0..300 {
+            world.append(session, &[turn % 2]);
+            world.run_for(Duration::from_millis(6));
+        }
+        let status = world.status();
+        println!("{status}");
+        let holdup = lag_to(&world, "central").holdup.unwrap_or_else(|| panic!("{stage:?}\n{status}"));
+        let (lane, node) = match stage {
+            Stage::Closing => (1, there[0]),
+            Stage::Shipping => (1, gateway),
+            Stage::Copying => (1, next),
+            Stage::Admitting => (2, epoch_head),
+        };
+        let name = &status.nodes[usize::from(node.0)].name;
+        assert_eq!((holdup.stage, holdup.lane, &holdup.node), (stage, lane, name), "{status}");
+        assert_eq!(holdup.source.is_some(), matches!(stage, Stage::Shipping | Stage::Copying), "{status}");
+        assert!(holdup.stage_ms > 1000 && status.to_string().contains(&holdup.to_string()), "{status}");
+    }
 }
