@@ -4,9 +4,11 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import resource
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -55,7 +57,7 @@ def judge(figures: dict[str, Any], path: str, target: dict[str, Any]) -> tuple[b
     values, is_max = find(figures, path), "max" in target
     limit = target["max" if is_max else "min"]
     if "of" in target:
-        limit *= figures.get(target["of"]) or float("nan")
+        limit *= statistics.median(value or math.nan for value in find(figures, str(target["of"])))
     missing = [value for value in values if value is None]
     worst_first = [*missing, *sorted((value for value in values if value is not None), reverse=is_max)]
     worst = worst_first[min(int(target.get("except", 0)), len(values) - 1)]
