@@ -121,8 +121,7 @@ impl NodeContext {
             total.rate_since(before, (now - since).max(DELAY_SAMPLE_PERIOD))
         };
         let work = work_within(DELAY_FLOOR_WINDOW);
-        let peak = &mut self.flow.scheduler.peak_intake_bytes_per_s;
-        *peak = work.received.max(work.written).max(*peak);
+        self.flow.scheduler.record_intake(work.received.max(work.written));
         let kept = 0.5_f64.powf((now - health.peak_sent.1).div_duration_f64(SENT_HALF_LIFE));
         health.peak_sent = (work.sent.max((health.peak_sent.0 as f64 * kept) as u64), now);
         Vitals {

@@ -17,7 +17,9 @@ use sennit_wire::{NodeId, Origin, Stream, Time};
 
 use super::NodeContext;
 use crate::messages::{Advert, Batch, Message, Offer, ShippingMessage};
-use crate::timeouts::{PATH_SILENCE_TIMEOUT, REGION_PING_INTERVAL, REGION_UNREACHABLE_TIMEOUT};
+use crate::timeouts::{
+    PATH_SILENCE_TIMEOUT, REGION_PING_INTERVAL, REGION_UNREACHABLE_TIMEOUT, SOURCE_SILENCE_TIMEOUT,
+};
 
 /// The nodes between the two ends of a path, in order.
 pub(crate) type Relays = [Option<NodeId>; 2];
@@ -148,6 +150,11 @@ impl Paths {
 
     pub fn round_trip(&self, node: NodeId) -> Duration {
         self.peers.get(&node).and_then(|peer| peer.round_trips).map_or(REGION_PING_INTERVAL, |it| it.0)
+    }
+
+    /// How long a source may say nothing. Its first answer takes a round trip, and perhaps one more for a connection.
+    pub fn silence_timeout(&self, source: NodeId) -> Duration {
+        SOURCE_SILENCE_TIMEOUT.max(2 * self.round_trip(source) + REGION_PING_INTERVAL)
     }
 
     /// The shortest path that works. A node that has yet to be tried is taken to answer.

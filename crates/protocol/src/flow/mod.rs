@@ -15,6 +15,7 @@ mod input_lag;
 mod interval;
 mod pacer;
 mod shared_sync;
+mod start;
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use self::input_lag::InputLag;
 pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
+use self::start::CatchUpStart;
 use crate::messages::Timing;
 use crate::timeouts::{COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
 
@@ -68,8 +70,7 @@ pub(crate) struct Scheduler {
     pub inbound_backlog_bytes: u64,
     /// Bursts from other regions have been timed, and all came slowly.
     pub is_link_thin: bool,
-    /// The most that this process has taken in, from peers and clients together.
-    pub peak_intake_bytes_per_s: u64,
+    start: CatchUpStart,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
 }
@@ -145,6 +146,8 @@ impl Scheduler {
         let echoing = || self.paths.values().filter(|path| now - path.outbound.1 < QUEUE_REPORT_TIMEOUT);
         let at_receivers = echoing().filter(|path| now < path.fed_until).map(|path| path.outbound.0);
         let outbound = at_receivers.fold(common_delay(echoing().map(|path| path.outbound.0)), Duration::max);
+        let safe_bytes_per_s = self.start.tick(now, self.catch_up_bytes > 0);
+        (self.ingress.safe_bytes_per_s, self.egress.safe_bytes_per_s) = (safe_bytes_per_s, safe_bytes_per_s);
         self.ingress.tick(now, inbound);
         self.compaction.tick(now, inbound.max(self.disk_delay(now)));
         if self.catch_up_bytes >= FAST_CATCH_UP_BYTES {
@@ -171,7 +174,7 @@ impl Scheduler {
     /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.
     pub fn is_overrun(&self) -> bool {
         // Jitter can make a link seem thin. The readings are of the node's own card, and one that has carried more is not.
-        let is_thin = self.is_link_thin && (self.peak_intake_bytes_per_s as f64) < THIN_BYTES_PER_S;
+        let is_thin = self.is_link_thin && (self.start.peak_bytes_per_s as f64) < THIN_BYTES_PER_S;
         self.egress.is_overrun(is_thin) || self.ingress.is_overrun(is_thin)
     }
 
@@ -308,6 +311,33 @@ mod tests {
             scheduler.tick(now);
         }
         [scheduler.ingress.bytes_per_s, scheduler.egress.bytes_per_s]
+    }
+
+    /// The rate in, after a catch-up has grown to 5 MB a second in its first 400 ms, beside a queue of 50 ms.
+    fn rate_at_the_start(peak_bytes_per_s: u64, live_bytes_per_s: u64) -> u64 {
+        let (mut scheduler, mut now) = (Scheduler::default(), Time::default() + Duration::from_secs(1));
+        [peak_bytes_per_s, live_bytes_per_s].into_iter().for_each(|it| scheduler.record_intake(it));
+        for tick in 0..60_u64 {
+            now = now + TICK;
+            let queue_us = if tick >= 40 { 50_000 } else { 0 };
+            for peer in (0..3).cycle().take(12) {
+                scheduler.handle_timing(
+                    now,
+                    NodeId(peer),
+                    Timing { sent_us: now.0 / 1000 - queue_us, echo_us: 0 },
+                );
+            }
+            scheduler.record_received_backlog(tick.saturating_sub(40) * 5000);
+            scheduler.tick(now);
+        }
+        scheduler.ingress.bytes_per_s
+    }
+
+    #[test]
+    fn a_queue_does_not_brake_the_start_of_a_catch_up_on_a_link_that_is_known_to_have_room() {
+        let is_braked =
+            |peak_mb: u64, live_mb: u64| rate_at_the_start(peak_mb << 20, live_mb << 20) < 10 << 20;
+        assert_eq!([is_braked(80, 1), is_braked(80, 79), is_braked(1, 1)], [false, true, true]);
     }
 
     /// BUG-2650.

@@ -57,6 +57,8 @@ pub(super) struct Pacer {
     /// The standing queue at the last tick. It is zero if that was within the target.
     pub delay: Duration,
     pub jitter: Duration,
+    /// The link is known to have room for this much, so no queue is put down to a lower rate.
+    pub safe_bytes_per_s: u64,
     /// How many it is the mean of.
     jitter_readings: u32,
     /// The last readings, the newest first.
@@ -101,6 +103,7 @@ impl Default for Pacer {
             bytes_per_s: FULL_BYTES_PER_S,
             delay: Duration::ZERO,
             jitter: Duration::ZERO,
+            safe_bytes_per_s: 0,
             jitter_readings: 1,
             readings: Default::default(),
             used_bytes_per_s: 0.0,
@@ -191,7 +194,7 @@ impl Pacer {
         let is_draining =
             self.queue.is_some_and(|(at, delay)| now - at < CUT_INTERVAL || self.delay < delay * 3 / 4);
         // A queue that class 4 had no part in says nothing of the rate that it could have.
-        if is_draining || self.used_bytes_per_s < MIN_BYTES_PER_S as f64 / 2.0 {
+        if is_draining || self.used_bytes_per_s < self.safe_bytes_per_s.max(MIN_BYTES_PER_S / 2) as f64 {
             return;
         }
         reached!("background work gave way to a queue");

@@ -9,7 +9,7 @@ use sennit_wire::{Index, NodeId, Origin, Record, Stamp, StreamState, Time};
 use crate::context::NodeContext;
 use crate::messages::{FeedKey, FeedStatus, Pull, SessionKey, ShippingMessage};
 use crate::state::{GenerationHistory, TrimPoint};
-use crate::timeouts::{LOSS_TIMEOUT, PULL_INTERVAL, SOURCE_SILENCE_TIMEOUT, TICK};
+use crate::timeouts::{LOSS_TIMEOUT, PULL_INTERVAL, TICK};
 
 pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 256;
 
@@ -298,7 +298,7 @@ impl MirrorReceiver {
 
     pub fn tick(&mut self, ctx: &mut NodeContext) {
         let stalled_for = ctx.now - ctx.known.regions.paths.last_part(self.source.1);
-        if self.silence(ctx.now).min(stalled_for) >= SOURCE_SILENCE_TIMEOUT {
+        if self.silence(ctx.now).min(stalled_for) >= ctx.known.regions.paths.silence_timeout(self.source.1) {
             self.fault.get_or_insert(SourceFault::Silent);
         }
         self.gap.take_if(|(next, _)| *next <= self.expected);

@@ -68,7 +68,7 @@ impl Sessions {
             feeds.iter().for_each(|receiver| receiver.pull(ctx));
         }
         let live_bytes_per_s = self.live_bytes_per_s.entry(key.node).or_default();
-        let inflow = inflow.filter(|it| !it.is_silent(ctx.now));
+        let inflow = inflow.filter(|it| !it.is_silent(ctx, key));
         let mut inflow = inflow.unwrap_or_else(|| Inflow::new(ctx, key, region, demand, *live_bytes_per_s));
         if !demand.is_old
             && !key.is_backfill

@@ -292,6 +292,18 @@ fn a_long_round_trip_is_not_taken_for_a_queue() {
     assert!(took_s < 12.0, "it took {took_s:.1} s, on a link with no limit");
 }
 
+/// BUG-4411. A source was given up before its first answer could arrive, and so was the next.
+#[test]
+fn a_backlog_crosses_a_very_long_link_in_a_few_round_trips() {
+    for (lanes, round_trip_ms) in [(3, 1500), (16, 1500), (3, 2400)] {
+        let shape = Shape { remote_hop: ms(round_trip_ms / 2), ..Shape::of(&[3, 3], lanes, 16) };
+        let took_s = drain_s(shape, |_, _| Fate::Delay(ms(1)));
+        let round_trips = took_s * 1000.0 / round_trip_ms as f64;
+        println!("{lanes} lanes took {round_trips:.1} round trips of {round_trip_ms} ms");
+        assert!(round_trips < 5.0, "{lanes} lanes took {round_trips:.1} round trips of {round_trip_ms} ms");
+    }
+}
+
 /// Records wait for a second behind other traffic, and small messages do not.
 #[test]
 fn a_delay_that_only_records_have_does_not_slow_a_catch_up() {

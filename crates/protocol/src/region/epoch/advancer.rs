@@ -25,6 +25,9 @@ use crate::timeouts::EMPTY_ADMISSION_INTERVAL;
 /// A reader must get through all that is admitted before the next local entry. So a backlog is admitted in parts of about this size.
 const ADMISSION_BYTES: u64 = 16 << 20;
 
+/// A large region has as many more readers, and must admit as much faster. So a part has this much for each node, if that is more.
+const ADMISSION_BYTES_FOR_A_NODE: u64 = 2 << 20;
+
 /// But a part is at least one in so many of the epochs that are ready.
 const MAX_PARTS: u64 = 16;
 
@@ -319,8 +322,10 @@ impl EpochAdvancer {
         newest_entries: &EpochVector,
     ) -> EpochVector {
         let epoch_bytes = self.lanes.iter().map(|it| it.backlog_epoch_bytes).fold(0, u64::saturating_add);
+        let part_bytes =
+            ADMISSION_BYTES.max(ADMISSION_BYTES_FOR_A_NODE * ctx.map.present_nodes().count() as u64);
         // Two at a time gain on an origin that opens epochs as often as this region does.
-        let mut epochs = ADMISSION_BYTES.checked_div(epoch_bytes).unwrap_or(u64::MAX).max(2);
+        let mut epochs = part_bytes.checked_div(epoch_bytes).unwrap_or(u64::MAX).max(2);
         loop {
             let mut bound = *admissible;
             for origin in ctx.remote_origins() {
