@@ -566,6 +566,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4186](bug-4186-asking-for-the-last-records-of-a-short-partition-failed.md) | high | fixed | Asking for the last records of a short partition failed |
 | [4200](bug-4200-a-bare-prefix-was-given-its-whole-frame.md) | low | fixed | A bare prefix was given its whole frame |
 | [4340](bug-4340-deletions-held-back-the-backup.md) | medium | fixed | Deletions held back the backup |
+| [4410](bug-4410-a-new-node-led-no-lane.md) | medium | fixed | A node that was added after a burst led no lane |
+| [4411](bug-4411-a-backlog-crawled-over-a-long-round-trip.md) | low | fixed | A backlog crawled over a round trip of 1.5 s |
+| [4412](bug-4412-a-wait-for-a-core-passed-for-a-slow-disk.md) | medium | fixed | A wait for a core passed for a slow disk, and held up a catch-up |
 
 <!-- end -->
 
