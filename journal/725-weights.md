@@ -14,7 +14,7 @@ But it placed lanes 156 times in 100 s, and over that time the p99 was 1.7 s. Wh
 
 - **The signal** is the mean round trip of the append path's messages, and the floor of the node's fsyncs. Each message already had a stamp, which now echoes the mean too, so a heartbeat has one number and not one for each peer.
 - **The excess is summed,** to 45 ms and over three seconds at least. By estimate, three high samples in a row would have come by chance three times in the simulator's test of steady load on noisy machines.
-- **A weight holds for 30 s,** and twice as long after each relapse, up to 16 minutes. We did not forgive only under load, as was first planned: a cluster that stays light would never give a mended node its share.
+- **A weight holds for five minutes,** and twice as long after each relapse, up to 40. We did not forgive only under load, as was first planned: a cluster that stays light would never give a mended node its share.
 - **A node that is late at a weight of 8 is set aside.** No weight moves an idle seat, and the epoch lane's are idle, though everything waits for them.
 - **Each node is told its weight,** and says it in its heartbeats.
 - **Heads are dealt out by count,** before any move for load ([BUG-4410](bug-4410-a-new-node-led-no-lane.md)). A move for load takes a head from a node at its share only if that node is overloaded.
@@ -35,6 +35,10 @@ These are from `testing/sim/tests/sim/weights.rs`: two regions of five nodes, wh
 So a node that has a tenth more load than any punctual one gains weight eight times more slowly, by the least step, and not at all if another was late with as much.
 
 That case has no cure by placement: a half-speed node with one head is as full as a usual one with two. It ended with a p99 of 1.1 s and 13 moves in 25 s, where 0.6.0 had 3.7 s and 18. **With one lane for each node, weights can move only what there is room for in whole seats.**
+
+**A hold of 30 s was too short.** With a half-speed node in each of two regions of six, remote p99 fell from 3 s to 170 ms within 20 s. Then the weight fell, the node got its head back, and the p99 was 1 to 2 s for eight seconds. Each such trial costs that much, and an underused node costs little.
+
+**Two large entries made a sound node heavy,** on links of 1 MB/s. A node is now not judged while a large message is slow to cross, and its load is that of the same second, not a minute's mean.
 
 **A straggler kept its last seat for ever.** As one follower of the epoch lane it had one peer, so it gave no reading. A node that is already heavy is now judged by one peer, or with none, by how late its ticks run.
 

@@ -129,12 +129,14 @@ impl Loads {
 
     /// For each sample in which the nodes' delays are their own doing.
     pub fn weigh(&mut self, view: &ClusterView, map: &ClusterMap) {
-        let utilisation = self.utilisation(map);
         let reading = |member: &Member| {
             let health = &view.heartbeat(member.node)?.health;
             let (vitals, weight) = (&health.vitals, f64::from(health.weight_percent) / 100.0);
             let sync_us = vitals.sync.map_or(0, |it| it.floor_us.min(it.latest_us));
-            let is_judged = view.fit.contains(&member.node) && !view.is_writing_state(member.node);
+            let work = Traffic { received: vitals.work.received as f64, sent: vitals.work.sent as f64 };
+            // One large entry or state delays all that is behind it, on any machine.
+            let is_judged =
+                view.fit.contains(&member.node) && !health.is_writing_state && !health.is_transferring;
             let places = || map.lanes.iter().filter_map(|it| it.nodes().position(|node| node == member.node));
             // A node with one seat may have one peer, and either could be the slow one. A heavy node is the likelier.
             // With no traffic, it shows only how long it waits for a core.
@@ -147,7 +149,7 @@ impl Loads {
                 member: *member,
                 weight,
                 delay: round_trip_us.map(|us| Duration::from_micros(us.saturating_add(sync_us))),
-                load: utilisation.unweighted(member.node),
+                load: IDLE_BYTES_PER_S.max(work.size()),
                 seats: places().map(|place| 1 << (16 * place.min(3))).sum(),
             })
         };

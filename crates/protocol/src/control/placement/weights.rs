@@ -35,7 +35,7 @@ const MAX_WEIGHT: f64 = 8.0;
 
 /// What is kept of a weight in each sample, once its hold is over.
 const DECAY: f64 = 0.97;
-const MAX_DOUBLINGS: u32 = 5;
+const MAX_DOUBLINGS: u32 = 3;
 
 /// Load may be why a node is late, if it has this many times the load of any node that is not.
 const UNPROVEN_LOAD_FACTOR: f64 = 1.1;
@@ -49,7 +49,7 @@ pub(super) struct Reading {
     pub weight: f64,
     /// None if it has too little traffic to tell.
     pub delay: Option<Duration>,
-    /// Bytes a second, with no weight.
+    /// The bytes that it has just moved in a second.
     pub load: f64,
     /// A number that changes when a lane moves to it or from it.
     pub seats: u64,
@@ -201,7 +201,7 @@ mod tests {
     #[test]
     fn a_node_that_stays_weak_is_tried_ever_more_seldom() {
         let (mut weights, mut raised_at) = (Weights::default(), Vec::new());
-        for second in 0..1200 {
+        for second in 0..7200 {
             let before = weights.of(NodeId(0));
             sample(&mut weights, second, [(if before < 1.5 { 50 } else { 2 }, 1.0), (2, 1.0)]);
             raised_at.extend((weights.of(NodeId(0)) > before).then_some(second));
