@@ -29,6 +29,8 @@ These are from `testing/sim/tests/sim/weights.rs`: two regions of five nodes, wh
 | Five lanes, and it is in the origin | 130 | 190 | 130 |
 | Twelve lanes, and it is in the readers' region | 140 | 310 (its first 3 s) | 140 |
 
+With six lanes on six nodes, and a half-speed node in each of two regions, remote p99 is 2.6 s in the first ten seconds. From the thirtieth it is 170 ms, beside 150 with equal nodes, and no lane moves.
+
 ## What went wrong on the way
 
 **Weights spread through a full region.** With six lanes on six nodes, relieving the weak node gave another two heads, and more than it could carry. That one gained weight, and within 25 s five of the six had. Then the overloaded leader lost its seat, and all weights with it.
@@ -38,9 +40,11 @@ That case has no cure by placement: a half-speed node with one head is as full a
 
 **A hold of 30 s was too short.** With a half-speed node in each of two regions of six, remote p99 fell from 3 s to 170 ms within 20 s. Then the weight fell, the node got its head back, and the p99 was 1 to 2 s for eight seconds. Each such trial costs that much, and an underused node costs little.
 
-**Two large entries made a sound node heavy,** on links of 1 MB/s. A node is now not judged while a large message is slow to cross, and its load is that of the same second, not a minute's mean.
+**Two large entries made a sound node heavy,** on links of 1 MB/s. Its load is now that of the same second, not a minute's mean, so a burst counts as load that no other node has proven. Excusing any node with a slow message under way passed too, but could hide a weak one.
 
-**A straggler kept its last seat for ever.** As one follower of the epoch lane it had one peer, so it gave no reading. A node that is already heavy is now judged by one peer, or with none, by how late its ticks run.
+**The weakest node hid itself.** Its rounds were so long that too few messages came to give a mean, and its bursts made its peers' ticks late, which raised everyone's slack to 200 ms. Its region stayed 2.6 s behind. A node with no mean is now judged by how late its ticks run, and the slack is twice the region's lag, where ejection allows six times.
+
+**A straggler kept its last seat for ever.** As one follower of the epoch lane it had one peer, so it gave no reading. A node that is already heavy is now judged by one peer.
 
 **An empty heavy node blocked every move,** by reading: it was always the least busy taker, and always refused. Takers are ranked by their load with the seat.
 

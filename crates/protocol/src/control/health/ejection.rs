@@ -21,6 +21,9 @@ use crate::timeouts::{MAX_PUNCTUAL_LAG, MIN_BACKLOG_AGE, SLOW_DISK_SLACK, SLOW_L
 
 const OUTLIER_FACTOR: u32 = 3;
 
+/// A sync or a round trip passes between threads, and may wait for a core this many times.
+const WAITS_FOR_A_CORE: u32 = 6;
+
 /// Load explains a slow sync if the node has this many times the work of any node whose syncs are quick.
 const OVERLOAD_FACTOR: f64 = 1.25;
 
@@ -82,7 +85,7 @@ impl<'a> Outliers<'a> {
     }
 
     fn is_outlier(&self, took: Duration, usual: Duration, slack: Duration) -> bool {
-        took > OUTLIER_FACTOR * usual + slack + self.view.wait_for_cores()
+        took > OUTLIER_FACTOR * usual + slack + WAITS_FOR_A_CORE * self.view.detector.region_lag
     }
 
     /// When all slow down at once, some node's floor is the first to rise. By then the latest syncs all have. Some node's

@@ -11,9 +11,6 @@ use crate::context::NodeContext;
 use crate::messages::{BucketAccess, Heartbeat, ReplicaStatus};
 use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
 
-/// A sync or a round trip passes between threads, and may wait for a core this many times.
-const WAITS_FOR_A_CORE: u32 = 6;
-
 pub(crate) struct ClusterView<'a> {
     pub ctx: &'a NodeContext,
     pub detector: &'a FailureDetector,
@@ -36,11 +33,6 @@ impl ClusterView<'_> {
     /// Whether most nodes keep waiting for a core.
     pub fn is_starved(&self) -> bool {
         !self.detector.region_lag.is_zero()
-    }
-
-    /// How long a sync or a round trip may take for that reason alone.
-    pub fn wait_for_cores(&self) -> Duration {
-        WAITS_FOR_A_CORE * self.detector.region_lag
     }
 
     /// Whether the region has a backlog to receive, or another that is within reach has one from it.

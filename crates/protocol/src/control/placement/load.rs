@@ -12,7 +12,7 @@ use sennit_wire::{Lane, NodeId, Time};
 use super::weights::{Reading, Weights};
 use crate::control::health::view::ClusterView;
 use crate::state::{ClusterMap, Member};
-use crate::timeouts::LOAD_SAMPLE_INTERVAL;
+use crate::timeouts::{LOAD_SAMPLE_INTERVAL, MAX_PUNCTUAL_LAG};
 
 /// A seat's figure is the mean of its samples, and a moving average once it has had so many: a minute's worth.
 const AVERAGED_SAMPLES: u32 = 60;
@@ -134,17 +134,14 @@ impl Loads {
             let (vitals, weight) = (&health.vitals, f64::from(health.weight_percent) / 100.0);
             let sync_us = vitals.sync.map_or(0, |it| it.floor_us.min(it.latest_us));
             let work = Traffic { received: vitals.work.received as f64, sent: vitals.work.sent as f64 };
-            // One large entry or state delays all that is behind it, on any machine.
-            let is_judged =
-                view.fit.contains(&member.node) && !health.is_writing_state && !health.is_transferring;
+            let is_judged = view.fit.contains(&member.node) && !health.is_writing_state;
             let places = || map.lanes.iter().filter_map(|it| it.nodes().position(|node| node == member.node));
             // A node with one seat may have one peer, and either could be the slow one. A heavy node is the likelier.
-            // With no traffic, it shows only how long it waits for a core.
-            let round_trip_us = match weight > 1.0 {
-                true => vitals.mean_round_trip_us.or(Some(vitals.recurring_lag_us)),
-                false => vitals.mean_round_trip_us.filter(|_| places().count() > 1),
-            };
-            let round_trip_us = round_trip_us.filter(|_| is_judged);
+            let round_trip_us = vitals.mean_round_trip_us.filter(|_| weight > 1.0 || places().count() > 1);
+            // One that has no traffic, or is too late to time any, still shows how long it waits for a core.
+            let waited_us =
+                Some(vitals.recurring_lag_us).filter(|us| Duration::from_micros(*us) > MAX_PUNCTUAL_LAG);
+            let round_trip_us = round_trip_us.or(waited_us).filter(|_| is_judged);
             Some(Reading {
                 member: *member,
                 weight,
@@ -154,7 +151,9 @@ impl Loads {
             })
         };
         let readings = Vec::from_iter(view.alive.values().filter_map(reading));
-        for node in self.weights.sample(view.ctx.now, &readings, view.wait_for_cores()) {
+        // Where most nodes wait for a core, a round trip waits at each end.
+        let slack = 2 * view.detector.region_lag;
+        for node in self.weights.sample(view.ctx.now, &readings, slack) {
             reached!("a late node gained weight");
             let weight = format!("{:.2}", self.weights.of(node));
             tracing::info!(node = map.name_of(node), weight, "giving a late node less load");
