@@ -29,7 +29,7 @@ These are from `testing/sim/tests/sim/weights.rs`: two regions of five nodes, wh
 | Five lanes, and it is in the origin | 130 | 190 | 130 |
 | Twelve lanes, and it is in the readers' region | 140 | 310 (its first 3 s) | 140 |
 
-With six lanes on six nodes, and a half-speed node in each of two regions, remote p99 is 2.6 s in the first ten seconds. From the thirtieth it is 170 ms, beside 150 with equal nodes, and no lane moves.
+With six lanes on six nodes, and a half-speed node in each of two regions, remote p99 is 2.2 s in the first ten seconds. From the thirtieth it is 170 ms, beside 150 with equal nodes, and no lane moves. With 18 lanes it is 180, beside 160.
 
 ## What went wrong on the way
 

@@ -165,7 +165,9 @@ fn a_node_that_is_added_in_a_lull_takes_its_share_of_heads() {
     }
 }
 
+/// The seats' loads are means over a minute, so the balancer has that long to come to rest.
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn so_does_one_that_returns_while_there_are_only_appends() {
     for (nodes, lanes) in [(3, 3), (4, 4), (7, 7), (4, 16)] {
         let mut scene = Scene::new(&[nodes], lanes, Limits::default());
@@ -179,9 +181,11 @@ fn so_does_one_that_returns_while_there_are_only_appends() {
         load(&mut scene.world, 5);
         scene.world.start(NodeId(1));
         load(&mut scene.world, 20);
-        let (heads, placed) = (scene.heads(NodeId(1)), Transcript::times_reached(PLACED));
+        let heads = scene.heads(NodeId(1));
         assert!(heads >= usize::from((lanes + 1) / nodes), "it leads {heads} of {lanes}");
-        load(&mut scene.world, 10);
+        load(&mut scene.world, 40);
+        let placed = Transcript::times_reached(PLACED);
+        load(&mut scene.world, 30);
         assert_eq!(Transcript::times_reached(PLACED), placed, "{lanes} lanes have not come to rest");
     }
 }
