@@ -18,3 +18,28 @@ Each is the adaptive form of one of those switches. None has been measured on se
 | A part of a backlog has 2 MiB for each node, and 16 MiB at least. | Parts of 128 MB |
 
 A link that has never carried much, or whose load is at its peak, starts as it did. One that comes back thin has a queue for up to 1.5 s longer.
+
+## On one machine
+
+These are single runs on 32 cores, with three lanes. The host withheld up to 1.5 cores, and the two columns of the last three rows are from different machines.
+
+| Scene | Before | After | Target |
+|---|--:|--:|--:|
+| `catch-up-full` | 6.77 s | 6.66 s | 5 |
+| `catch-up` | 3.05 s | **4.10 s, and a stall of 893 ms** | 3.5, and 500 ms |
+| `catch-up-long` | 3.26 s | 3.29 s | 2.5 |
+| `catch-up-narrow` | 6.77 s | 6.74 s | 7.5 |
+
+So they gain nothing here. **`catch-up` may have become worse,** and needs alternating runs. The suspects are the pacer's first 1.5 s, a larger window for copies, and the host.
+
+### The roofline of 30 million
+
+The servers used 3.5, 12, 14, 17, 17, 12, 11 and 6 cores in the seconds after the heal, so the machine was never full. These are estimates from one profile.
+
+| Limit | Work | Time, with 0.55 s to start |
+|---|---|--:|
+| All of the servers' CPU | 92 core-seconds, on 24 cores | 4.4 s |
+| One node that holds every lane | 6 GB, at the 1.8 GB/s of one thread that writes the log | 3.9 s |
+| The readers | About 0.45 µs an entry, so 13.5 core-seconds | 5 s needs three threads, evenly loaded |
+
+No function took over 0.45 cores. The load tool's readers are the likeliest limit, and the next thing to measure.
