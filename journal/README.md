@@ -228,6 +228,7 @@ Older entries use earlier words:
 | 421 | [Another region's trimmed copy is kept beside a loss](421-partial-copies.md) | In use |
 | 422 | [One request for the region finds a rollback](422-one-request-finds-a-rollback.md) | In use |
 | 505 | [What a bucket's checks can notice for their price](505-what-a-bucket-can-notice-for-its-price.md) | In use |
+| 690 | [Objects are sorted by shard](690-objects-sorted-by-shard.md) | In use |
 
 ## Topics, groups and snapshots
 

@@ -1,19 +1,17 @@
-//! The threads that wait for the disk and the bucket, so that the engine never does.
+//! The threads that wait for the disk, so that the engine never does.
 //!
 //! The store bounds these queues: it has two log jobs, one background job and a limited number of
 //! reads out at a time.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::thread;
 use std::time::Instant;
-use std::{io, thread};
 
 use parking_lot::Mutex;
 use sennit_protocol::{Input, QueueSize};
-use sennit_storage::{BucketJob, BucketQueue, Disk, Job, JobQueue, Scratch};
+use sennit_storage::{Disk, Job, JobQueue, Scratch};
 
-use crate::bucket::RegionBucket;
-use crate::shared::Shared;
 use crate::shared::inbox::Inbox;
 
 const READ_THREADS: usize = 6;
@@ -110,55 +108,3 @@ impl Jobs {
         }
     }
 }
-
-/// The store bounds these queues. Dropping this ends the threads, each once it has finished its request.
-pub struct BucketThreads {
-    reads: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
-    backups: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
-    cleanups: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
-    bucket: Arc<RegionBucket>,
-}
-
-impl BucketThreads {
-    /// Nobody joins them, since a node must be able to stop while its bucket hangs.
-    pub fn spawn(host: &Arc<Shared>) -> io::Result<Self> {
-        let pool = |name: &str| {
-            let (sender, jobs) = mpsc::channel::<(BucketJob, Arc<RegionBucket>)>();
-            let jobs = Arc::new(Mutex::new(jobs));
-            for number in 0..BUCKET_THREADS {
-                let (host, jobs) = (host.clone(), jobs.clone());
-                let next = move || jobs.lock().recv().ok();
-                let work = move || {
-                    for (job, bucket) in std::iter::from_fn(next) {
-                        host.inbox.send(Input::Bucket(job.run(&*bucket)));
-                    }
-                };
-                thread::Builder::new().name(format!("{name}-{number}")).spawn(work)?;
-            }
-            io::Result::Ok(sender)
-        };
-        let bucket = Arc::new(RegionBucket::new(None));
-        Ok(Self {
-            reads: pool("bucket-read")?,
-            backups: pool("bucket-write")?,
-            cleanups: pool("bucket-clean")?,
-            bucket,
-        })
-    }
-
-    /// Runs the job on the bucket that the region's settings name at present.
-    pub fn submit(&mut self, job: BucketJob, location: Option<String>) {
-        if self.bucket.location != location {
-            self.bucket = Arc::new(RegionBucket::new(location));
-        }
-        let queue = match job.queue() {
-            BucketQueue::Read => &self.reads,
-            BucketQueue::Backup => &self.backups,
-            BucketQueue::Cleanup => &self.cleanups,
-        };
-        queue.send((job, self.bucket.clone())).expect("the threads run for as long as their queue exists");
-    }
-}
-
-/// For each [`BucketQueue`].
-const BUCKET_THREADS: usize = 8;

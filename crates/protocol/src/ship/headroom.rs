@@ -3,8 +3,8 @@
 //! Problem:  a link can be quicker than uploads and eviction. A disk that a backlog fills refuses appends and loses its
 //!           lanes, and their new members copy that backlog again.
 //! Effect:   copies wait while the disk is within an eighth of full. The backlog stays in its own region meanwhile.
-//! Limit:    they wait for [`HEADROOM_TIMEOUT`] at most, since the bucket may be down, or the disk may have only part of
-//!           an epoch, which cannot be uploaded.
+//! Limit:    they wait for [`HEADROOM_TIMEOUT`] at most, since the disk may have only part of an epoch, which cannot be
+//!           uploaded. They do not wait for a bucket that has been down for that long.
 //! See:      journal/bug-2321.
 
 use sennit_wire::Time;
@@ -33,6 +33,10 @@ impl Headroom {
             return bytes;
         }
         let since = *self.short_since.get_or_insert(ctx.now);
-        if ctx.now - since < ctx.setup.tuning.scaled(HEADROOM_TIMEOUT) { 0 } else { u64::MAX }
+        if (ctx.now - since).max(ctx.store.bucket_outage()) < ctx.setup.tuning.scaled(HEADROOM_TIMEOUT) {
+            0
+        } else {
+            u64::MAX
+        }
     }
 }

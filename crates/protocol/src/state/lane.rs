@@ -165,6 +165,9 @@ pub(crate) enum Change {
     Undo(UndoChange),
     #[wire(tag = 83, since = 7)]
     BackupLag { ms: u64 },
+    /// These topics have no entry before this record of this origin's stream.
+    #[wire(tag = 84, since = 8)]
+    TopicsBegin(Origin, Vec<TopicId>, Index),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -333,6 +336,9 @@ impl LaneState {
             Change::RivalTopic(_) | Change::OutlineSum(_) | Change::Summary(_) => {}
             Change::BackupLag { ms } => self.backup_lag_ms = ms,
             Change::Undo(change) => self.apply_to_undo(change),
+            Change::TopicsBegin(origin, topics, first) => {
+                self.archives.entry(origin).or_default().record_beginnings(topics, first)
+            }
             Change::Swept(swept) => self.swept = *swept,
             Change::ShardCount(topic, shards) => {
                 self.deleted_shards += self.shard_counts.raise(topic, ShardCount(shards))

@@ -23,6 +23,11 @@ pub(crate) fn stores_numberings(format: u32) -> bool {
     format >= 8
 }
 
+/// Whether a store of this format keeps where topics begin in the bucket, and what has yet to be freed there.
+pub(crate) fn tracks_topics_in_bucket(format: u32) -> bool {
+    format >= 8
+}
+
 /// A row's last field, which format `SINCE` added. A closed row has no label, but ends early if it lacks the field.
 /// Its table must be newer than [`ROW_FORMAT`], so that only closed rows are of that format.
 #[derive(Clone, Debug, Default)]

@@ -7,14 +7,39 @@ use std::sync::{Arc, Condvar, Mutex};
 use sennit_wire::Record;
 
 use super::ObjectDirectory;
+use super::pages::FrameChunks;
 
-/// An object's id, and an offset in it.
-type CacheKey = (u64, u64);
+/// An object's id, and where some bytes of it begin and end.
+type CacheKey = (u64, u64, u64);
 
 #[derive(Debug)]
 pub(crate) struct ObjectCache {
     pub(super) directories: Lru<ObjectDirectory>,
-    pub(super) blocks: Lru<Vec<Record>>,
+    pub(super) blocks: Lru<BlockPart>,
+}
+
+/// Its key says which it is.
+#[derive(Debug)]
+pub(super) enum BlockPart {
+    /// A whole block, or its headers.
+    Rows(Vec<Record>),
+    Frames(FrameChunks),
+}
+
+impl BlockPart {
+    pub fn rows(&self) -> &[Record] {
+        let Self::Rows(rows) = self else {
+            unreachable!("rows begin with their headers, and frames follow those")
+        };
+        rows
+    }
+
+    pub fn frames(&self) -> &FrameChunks {
+        let Self::Frames(frames) = self else {
+            unreachable!("rows begin with their headers, and frames follow those")
+        };
+        frames
+    }
 }
 
 impl ObjectCache {
@@ -51,6 +76,10 @@ impl<T> Lru<T> {
             bytes: 0,
         };
         Self { max_bytes, contents: Mutex::new(contents), loaded: Condvar::new() }
+    }
+
+    pub fn contains(&self, key: CacheKey) -> bool {
+        self.contents.lock().expect("nothing panics under this lock").values.contains_key(&key)
     }
 
     /// `load` gives a value and its size. Readers of many shards want the same block at once, so a thread waits for
@@ -115,11 +144,11 @@ mod tests {
         let cache = Lru::new(10);
         thread::scope(|scope| {
             let load = || {
-                scope.spawn(|| assert_eq!(*cache.get((1, 0), || Ok(("second", 1))).unwrap(), "first"));
+                scope.spawn(|| assert_eq!(*cache.get((1, 0, 1), || Ok(("second", 1))).unwrap(), "first"));
                 thread::sleep(Duration::from_millis(50));
                 Ok(("first", 1))
             };
-            cache.get((1, 0), load).unwrap();
+            cache.get((1, 0, 1), load).unwrap();
         });
     }
 }

@@ -22,25 +22,29 @@
 //! begins inside a lost object, its directory names that one too. If it is itself lost, a listing finds what it replaced.
 //! So a replacement never hides a record. See journal/170 and 172.
 
+mod blocks;
 mod bucket;
 mod cache;
 pub(crate) mod job;
 mod legacy;
 mod marker;
+mod pages;
 mod partial;
 mod reader;
 mod standing;
 mod sweep;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use sennit_wire::{
     Generation, Index, Lane, OpenReservation, Origin, Position, RegionUuid, Schema, Selection, Shard,
-    ShardStamps, Stamp, Stream, StreamState, Wire,
+    ShardStamps, Stamp, Stream, StreamState, TopicId, Trailing, Wire,
 };
 
+use self::blocks::SortedBlock;
+pub(crate) use self::blocks::{BlockFormat, MAX_BLOCK_BYTES};
 pub use self::bucket::{Bucket, FileIdentity, MemoryBucket, NAMES_PER_PAGE};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob, BucketQueue};
@@ -78,6 +82,9 @@ pub struct Archive {
     /// After a restore, no object names those that were lost. This has how they ended, so that a seek can pass them.
     #[wire(since = 5)]
     skipped_ends: Vec<StreamState>,
+    /// No record before this one has an entry of the topic. So a reader of a young topic needs none of the older objects.
+    #[wire(since = 8)]
+    beginnings: BTreeMap<TopicId, Index>,
 }
 
 /// Each shard's newest entry, in an archive or in some first objects of one.
@@ -121,6 +128,14 @@ struct ObjectDirectory {
     /// Those of the last record.
     open_reservations: Vec<OpenReservation>,
     is_replacement: bool,
+    /// One for each block, or none if all are plain.
+    layouts: Trailing<Vec<Option<SortedBlock>>>,
+}
+
+impl ObjectDirectory {
+    fn layout(&self, block: usize) -> Option<&SortedBlock> {
+        self.layouts.0.get(block)?.as_ref()
+    }
 }
 
 /// One life of one region. Each has a folder of its own, so any number can share a bucket.
@@ -226,6 +241,7 @@ impl Archive {
         self.ends.retain(|_, last| *last > trimmed);
         self.accepted.remove(0..=trimmed);
         self.skipped_ends.retain(|end| end.position.index > trimmed);
+        self.beginnings.retain(|_, first| *first > trimmed);
     }
 
     /// Whether an object is of this archive's log, as every one is that it has ever taken.
@@ -236,9 +252,33 @@ impl Archive {
         self.ends.get(&record.generation).is_some_and(|last| record.index <= *last)
     }
 
-    /// Whether it has an entry of a selected shard that is stamped above `after`.
-    pub fn has_entries_for(&self, selection: &Selection, after: Stamp) -> bool {
-        self.newest.is_any_above(selection, after)
+    /// The topics that this is the first object to have entries of.
+    pub fn new_topics(&self, upload: &Upload) -> Vec<TopicId> {
+        let shards = upload.newest.0.iter().map(|(shard, _)| shard);
+        let mut topics = BTreeSet::from_iter(
+            shards.filter(|it| self.newest.0.get(*it).is_none()).filter_map(Shard::topic),
+        );
+        if !topics.is_empty() {
+            self.newest_entries()
+                .filter_map(|(shard, _)| shard.topic())
+                .for_each(|it| _ = topics.remove(&it));
+        }
+        topics.into_iter().collect()
+    }
+
+    pub fn record_beginnings(&mut self, topics: Vec<TopicId>, first: Index) {
+        self.beginnings.extend(topics.into_iter().map(|topic| (topic, first)));
+    }
+
+    /// No earlier record has an entry of a selected shard that is stamped above `after`.
+    pub fn first_for(&self, selection: &Selection, after: Stamp) -> Index {
+        if !self.newest.is_any_above(selection, after) {
+            return self.index() + 1;
+        }
+        let wanted =
+            selection.listed().iter().filter(|it| self.newest.0.get(**it).is_some_and(|it| it > after));
+        let first_of = |shard: &Shard| shard.topic().and_then(|it| self.beginnings.get(&it).copied());
+        wanted.map(|shard| first_of(shard).unwrap_or(0)).min().unwrap_or(0)
     }
 
     pub(crate) fn roots(&self) -> &[Object] {

@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use sennit_wire::{Index, Record, Seek, Stream, StreamState};
 
+use super::blocks::{BlockFormat, MAX_BLOCK_BYTES, SortedBlock};
+use super::pages::OpenObject;
 use super::partial::{PartialAnswer, is_partial};
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
 use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, records_named, sortable};
@@ -23,14 +25,11 @@ use crate::{Answer, Query, Trim, TrimLimit, Want};
 /// Bounds the requests behind one trim scan, one verification, or one search for what a lost directory named.
 const MAX_OBJECTS_AT_ONCE: usize = 32;
 
-/// A verification reads this many blocks with one request.
+/// A verification reads this many blocks with one request. They are never more than an object.
 const BLOCKS_PER_REQUEST: usize = 8;
 
 /// Retention gets the exact sizes of this many of a stream's oldest objects.
 const MEASURED_OBJECTS: usize = 8;
-
-/// What a record costs in memory besides its bytes.
-const RECORD_OVERHEAD_BYTES: u64 = 320;
 
 /// Enough for one reader that goes through the objects in order.
 const SEQUENTIAL_CACHE_BYTES: u64 = 16 << 20;
@@ -41,6 +40,8 @@ pub struct ArchiveReader {
     pub(crate) stream: Stream,
     pub(crate) archive: Arc<Archive>,
     pub(crate) cache: Arc<ObjectCache>,
+    /// For the objects that are uploaded on top of its archive.
+    pub(crate) format: BlockFormat,
 }
 
 /// Records that an archive should have, and that the bucket has lost. It is the cause inside an [`io::Error`].
@@ -151,6 +152,7 @@ impl ArchiveReader {
             stream,
             archive: Arc::new(archive),
             cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)),
+            format: BlockFormat::Sorted { max_bytes: MAX_BLOCK_BYTES },
         }
     }
 
@@ -235,34 +237,12 @@ impl ArchiveReader {
                 return Err(self.gap_at(&place));
             } else {
                 query.seek.from = place.from;
-                let answer = self.answer_from(bucket, &object, &directory, &query);
+                let answer = OpenObject { reader: self, bucket, object: &object, directory: &directory }
+                    .answer(&query);
                 return answer.map_err(|error| self.explain(error, &place));
             }
         }
         Ok(passed.map_or(Answer::Missing, Answer::Page))
-    }
-
-    fn answer_from(
-        &self,
-        bucket: &dyn Bucket,
-        object: &Object,
-        directory: &ObjectDirectory,
-        query: &Query,
-    ) -> io::Result<Answer> {
-        let Some((_, fragment)) = directory.blocks.iter().find(|(end, _)| query.seek.is_reached_by(end))
-        else {
-            return Err(damaged(&self.folder.path_of(self.stream, object)));
-        };
-        let block = self.cache.blocks.get((object.id, fragment.offset), || {
-            let records: Vec<Record> = self.load(bucket, object, fragment)?;
-            let bytes = records.iter().map(|it| it.bytes().len() as u64 + RECORD_OVERHEAD_BYTES).sum();
-            Ok((records, bytes))
-        })?;
-        let records =
-            &block[block.partition_point(|record| !query.seek.is_reached_by(record.stream_state()))..];
-        // A bundle that repeats earlier records must begin an answer, which leaves out what its seek has passed.
-        let mut adjoining = records.chunk_by(|one, next| one.index() + 1 == next.first_index());
-        Ok(adjoining.next().map_or(Answer::Missing, |records| query.answer_from(records.iter())))
     }
 
     /// Where the record is, or would be.
@@ -431,10 +411,11 @@ impl ArchiveReader {
     }
 
     fn directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<Arc<ObjectDirectory>> {
-        self.cache.directories.get((object.id, object.directory.offset), || {
+        self.cache.directories.get((object.id, object.directory.offset, 0), || {
             let directory: ObjectDirectory = self.load(bucket, object, &object.directory)?;
+            let layouts: usize = directory.layouts.0.iter().flatten().map(SortedBlock::bytes).sum();
             let lists = size_of_val(&directory.earlier[..]) + size_of_val(&directory.blocks[..]);
-            let bytes = size_of::<ObjectDirectory>() + lists + 48 * directory.newest.0.len();
+            let bytes = size_of::<ObjectDirectory>() + lists + layouts + 48 * directory.newest.0.len();
             Ok((directory, bytes as u64))
         })
     }

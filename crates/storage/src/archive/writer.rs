@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Epoch, Index, Lane, Position, Record, Rope, Stream, Wire, bundle, checksum, split_at_closing,
+    Epoch, Index, Lane, Position, Record, Rope, Stream, Trailing, Wire, bundle, checksum, split_at_closing,
 };
 
 use super::reader::{is_loss, unless_lost};
@@ -18,9 +18,6 @@ use crate::format::pack::PackOutput;
 
 /// An object ends with the record that takes it to this size. Its uploader holds it in memory three times over.
 pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
-
-/// A block is read with one request, so this sets how fast one stream replays from a distant bucket.
-const BLOCK_BYTES: usize = 2 << 20;
 
 /// A lane's reserve in a folder is at least this large.
 const MIN_RESERVE_BYTES: usize = 64 << 10;
@@ -48,17 +45,7 @@ pub fn upload(
     let (records, mut output) = ([&earlier[..], closing].concat(), PackOutput::default());
     let last = records.last().expect("an object has a record").header();
 
-    let (mut blocks, mut rest) = (Vec::new(), &records[..]);
-    while !rest.is_empty() {
-        let mut bytes = 0;
-        let has_room = |record: &&Record| {
-            bytes += record.bytes().len();
-            bytes - record.bytes().len() < BLOCK_BYTES
-        };
-        let block;
-        (block, rest) = rest.split_at(rest.iter().take_while(has_room).count());
-        blocks.push((*block[block.len() - 1].stream_state(), output.put(&block.to_vec().to_bytes())));
-    }
+    let (blocks, layouts) = reader.format.write(&records, &mut output);
     let (archive, mut own) = (&*reader.archive, NewestEntries::default());
     records.iter().flat_map(Record::chunks).for_each(|chunk| own.raise(chunk.shard, chunk.newest));
     let mut added = own.clone();
@@ -69,6 +56,7 @@ pub fn upload(
         newest: own,
         open_reservations: last.open_reservations.clone(),
         is_replacement: first <= archive.index(),
+        layouts: Trailing(layouts),
     };
     let (earlier, total) = if directory.is_replacement {
         let (passed, cut_into) = reader.objects_before(bucket, first)?;

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sennit_wire::{
     BucketReport, Damage, Index, Lane, Origin, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream,
@@ -16,8 +17,8 @@ use sennit_wire::{
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
-    Archive, ArchiveReader, BucketDone, BucketJob, Expectation, Lost, Marker, Object, ObjectCache,
-    Publication, RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified,
+    Archive, ArchiveReader, BlockFormat, BucketDone, BucketJob, Expectation, Lost, MAX_BLOCK_BYTES, Marker,
+    Object, ObjectCache, Publication, RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified,
 };
 use crate::counted::ListedSize;
 use crate::job::read::ReadSnapshot;
@@ -26,6 +27,12 @@ use crate::{Answer, Found, Options, Query, Ticket, TrimLimit};
 
 /// With this many jobs out, as when the bucket hangs, no more are begun for readers or for retention.
 const MAX_JOBS: usize = 256;
+
+/// The format that first has sorted blocks.
+const SORTED_SINCE: u32 = 8;
+
+/// A node makes its blocks small enough for its cache to hold about this many.
+const CACHED_BLOCKS: usize = 8;
 
 /// An error is reported until the bucket has gone without one for this long.
 const RECENT_ERROR_MS: u64 = 10_000;
@@ -53,6 +60,8 @@ pub struct ArchiveStore {
     running: BTreeMap<Ticket, Purpose>,
     totals: BucketReport,
     error_ms: u64,
+    /// Every job that has ended since then has failed.
+    failing_since_ms: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -117,6 +126,10 @@ pub enum BucketOutcome {
     Failed,
 }
 
+fn cache_bytes(options: &Options) -> u64 {
+    options.min_object_cache_bytes.max(options.cache_bytes / 2)
+}
+
 impl ArchiveStore {
     pub fn new(options: &Options) -> Self {
         Self {
@@ -124,12 +137,13 @@ impl ArchiveStore {
             marker: Marker::Unknown,
             moved_at: None,
             streams: BTreeMap::new(),
-            cache: Arc::new(ObjectCache::new(options.min_object_cache_bytes.max(options.cache_bytes / 2))),
+            cache: Arc::new(ObjectCache::new(cache_bytes(options))),
             fallbacks: BTreeMap::new(),
             ready: VecDeque::new(),
             running: BTreeMap::new(),
             totals: BucketReport::default(),
             error_ms: 0,
+            failing_since_ms: None,
         }
     }
 }
@@ -182,14 +196,11 @@ impl Store {
             .is_some_and(|it| seek.is_reached_by(&it.end()) && it.index() > self.trim(stream).index())
     }
 
-    /// The first record that a reader needs to look at, if it has nothing in the bucket and has lost nothing to a trim.
+    /// The first record that a reader needs to look at, going by what is in the bucket, if it has lost nothing to a trim.
     pub fn skip_archive(&self, stream: Stream, selection: &Selection, after: Stamp) -> Option<Index> {
-        let is_of_no_use = |archive: &&Archive| {
-            !selection.contains(Shard::ADMISSIONS)
-                && !archive.has_entries_for(selection, after)
-                && !self.trim(stream).dropped_above(selection, after)
-        };
-        self.archive(stream).filter(is_of_no_use).map(|archive| archive.index() + 1)
+        let may_skip =
+            !selection.contains(Shard::ADMISSIONS) && !self.trim(stream).dropped_above(selection, after);
+        self.archive(stream).filter(|_| may_skip).map(|archive| archive.first_for(selection, after))
     }
 
     fn archive_reader(&self, stream: Stream) -> ArchiveReader {
@@ -199,6 +210,12 @@ impl Store {
             stream,
             archive: self.archives.streams.get(&stream).map(|it| it.archive.clone()).unwrap_or_default(),
             cache,
+            format: match self.version() >= SORTED_SINCE {
+                true => BlockFormat::Sorted {
+                    max_bytes: MAX_BLOCK_BYTES.min(cache_bytes(&self.options) as usize / CACHED_BLOCKS),
+                },
+                false => BlockFormat::Plain,
+            },
         }
     }
 
@@ -244,6 +261,13 @@ impl Store {
             }
             Found::Now(_) => found,
         }
+    }
+
+    /// For a query whose records are known not to be here.
+    pub fn find_in_bucket(&mut self, query: Query) -> Found {
+        let answer =
+            if self.is_trimmed(self.log(query.stream), &query) { Answer::Trimmed } else { Answer::Missing };
+        self.or_from_bucket(Found::Now(answer), query)
     }
 
     /// The answer of a read from the disk, unless the read goes on to the bucket.
@@ -520,6 +544,8 @@ impl Store {
         } else if marker != Marker::Unknown {
             self.handle_marker(marker);
         }
+        let failing_since_ms = self.archives.failing_since_ms.unwrap_or(self.wall_ms);
+        self.archives.failing_since_ms = result.is_err().then_some(failing_since_ms);
         let outcome = match (purpose, result.map(|product| *product)) {
             // Its records were trimmed while it was out, and their object may be gone.
             (Purpose::Read(query, snapshot), _) if snapshot != self.snapshot(&query) => {
@@ -672,6 +698,11 @@ impl Store {
         }
         let ArchiveStore { totals, error_ms, .. } = &mut self.archives;
         (totals.errors, totals.error, *error_ms) = (totals.errors + 1, Some(error.to_string()), self.wall_ms);
+    }
+
+    /// For how long the bucket has failed every job.
+    pub fn bucket_outage(&self) -> Duration {
+        Duration::from_millis(self.archives.failing_since_ms.map_or(0, |it| self.wall_ms.saturating_sub(it)))
     }
 
     fn has_recent_bucket_error(&self) -> bool {

@@ -200,7 +200,7 @@ impl Store {
         }
     }
 
-    fn is_trimmed(&self, log: &StreamLog, query: &Query) -> bool {
+    pub(super) fn is_trimmed(&self, log: &StreamLog, query: &Query) -> bool {
         query.seek.is_reached_by(&log.trim.through)
             && match &query.want {
                 Want::Records { .. } | Want::Bundles => true,

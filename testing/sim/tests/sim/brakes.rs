@@ -96,10 +96,9 @@ fn open_bug_a_leap_of_a_clock_is_not_taken_for_a_queue() {
     assert!(leapt < steady * 3 / 2, "a backlog took {leapt:?} after a leap, and {steady:?} without");
 }
 
+/// BUG-3972.
 #[test]
-#[ignore = "open bug: BUG-3972"]
-#[should_panic(expected = "though its disks have room")]
-fn open_bug_remote_entries_do_not_wait_for_a_bucket_that_is_down() {
+fn remote_entries_do_not_wait_for_a_bucket_that_is_down() {
     let mut shape = Shape { entry_bytes: 6000, ..Shape::of(&[3, 3], 1, 1) };
     (shape.storage.max_bytes, shape.storage.retain_age) = (Some(4 << 20), Some(3600 * SECOND));
     (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND);

@@ -7,6 +7,7 @@ mod brakes;
 mod bucket_cost;
 mod bucket_freeing;
 mod bucket_losses;
+mod bucket_reads;
 mod bucket_standing;
 mod bucket_windows;
 mod buckets;

@@ -96,6 +96,9 @@ struct Bisection {
     low: Index,
     /// This record is late enough, or beyond the tip. Once it follows `low`, the entries are read.
     high: Index,
+    /// Most starts are recent, and old records may be only in a bucket. So it looks no further back from `high` than this,
+    /// which doubles with each probe: an exponential search.
+    reach: Index,
     order: Order,
     /// The probe has met these, and is asking for the time of the record after them.
     lost: Option<Damage>,
@@ -119,7 +122,15 @@ impl TimeSearch {
                 }
                 let probe = PageProbe::new(ctx, stream);
                 let (selection, order) = (selection.clone(), Order::Unknown);
-                streams.push(Bisection { probe, selection, low: 0, high: Index::MAX, order, lost: None });
+                streams.push(Bisection {
+                    probe,
+                    selection,
+                    low: 0,
+                    high: Index::MAX,
+                    reach: FIRST_STEP,
+                    order,
+                    lost: None,
+                });
             }
         }
         streams.iter().for_each(|stream| stream.ask(ctx, &start));
@@ -163,7 +174,8 @@ fn credible_ms(last: &StreamState, now_ms: Option<u64>) -> u64 {
 impl Bisection {
     fn middle(&self) -> Option<Index> {
         let may_bisect = self.order != Order::Unsorted && self.high.saturating_sub(self.low) > 1;
-        may_bisect.then(|| self.low.midpoint(self.high))
+        let furthest = if self.high == Index::MAX { 0 } else { self.high.saturating_sub(self.reach) };
+        may_bisect.then(|| self.low.midpoint(self.high).max(furthest))
     }
 
     fn ask(&self, ctx: &mut OpContext, start: &PerOrigin<Stamp>) {
@@ -220,7 +232,7 @@ impl Bisection {
                     self.low = self.low.max(index);
                 }
                 if latest_ms >= time_ms || index < middle {
-                    self.high = middle.min(index + 1);
+                    (self.high, self.reach) = (middle.min(index + 1), self.reach.saturating_mul(2));
                 }
             }
             (Probed::Page(page), None) => {

@@ -29,6 +29,7 @@ use super::{CutoffsFile, LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, TopicHorizons, UploadProgress, UploadRequest};
+use crate::state::legacy::tracks_topics_in_bucket;
 use crate::state::{
     Change, Comparison, ExplicitCutoffs, LaneState, OrderPlace, RegionUuids, UndoChange, UndoMark,
 };
@@ -372,6 +373,10 @@ impl StreamUploads {
         assert!(follows, "O1: lane {lane} uploads one object of a stream at a time");
         reached!("an object was committed");
         tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "archived");
+        let topics = builder.state.archives.get(&origin).unwrap_or(&Archive::default()).new_topics(&upload);
+        if !topics.is_empty() && !self.was_replacing && tracks_topics_in_bucket(ctx.store.version()) {
+            builder.change(ctx, Change::TopicsBegin(origin, topics, object.first));
+        }
         builder.change(ctx, Change::Archive(origin, upload));
         if self.was_replacing {
             reached!("a lost object was replaced");

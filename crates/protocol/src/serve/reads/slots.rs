@@ -19,7 +19,9 @@ const MAX_RUNNING: usize = 64;
 const MAX_RUNNING_REPLAYS: usize = 4;
 
 /// A bucket is slow to answer, and can answer many at once.
-const MAX_RUNNING_IN_BUCKET: usize = 8;
+const MAX_RUNNING_IN_BUCKET: usize = 64;
+/// A read of several shards may download a whole block, so it takes this many of those slots.
+const WIDE_READ_SLOTS: usize = 8;
 
 /// About 2 ms of the protocol's thread, in the units of [`scan_cost`](sennit_storage::Store::scan_cost).
 const ROUND_SCAN_COST: usize = 32 << 10;
@@ -48,14 +50,21 @@ pub(super) enum ReadClass {
 #[derive(Default)]
 pub(super) struct ReadSlots {
     pools: [SlotPool; 4],
-    /// Whose each read is, and what it has reserved with the scheduler.
-    running: BTreeMap<Ticket, (ReadClass, Principal, u64)>,
+    running: BTreeMap<Ticket, RunningRead>,
     last_place: QueuePlace,
     pub allowances: Allowances,
     pub appenders: Appenders,
     round_began: Time,
     /// How many reads the disk has lately finished, once it has finished any.
     finished: Option<RateWindow>,
+}
+
+struct RunningRead {
+    class: ReadClass,
+    principal: Principal,
+    slots: usize,
+    /// With the scheduler.
+    reserved_bytes: u64,
 }
 
 #[derive(Default)]
@@ -119,16 +128,24 @@ impl ReadSlots {
         self.pools[ReadClass::Memory as usize].shares = Shares::default();
     }
 
-    pub fn acquire(&mut self, class: ReadClass, principal: Principal, ticket: Ticket, reserved_bytes: u64) {
-        self.running.insert(ticket, (class, principal, reserved_bytes));
-        self.pools[class as usize].shares.add(principal, 1);
+    pub fn acquire(
+        &mut self,
+        class: ReadClass,
+        principal: Principal,
+        ticket: Ticket,
+        reserved_bytes: u64,
+        is_narrow: bool,
+    ) {
+        let slots = if class == ReadClass::Bucket && !is_narrow { WIDE_READ_SLOTS } else { 1 };
+        self.running.insert(ticket, RunningRead { class, principal, slots, reserved_bytes });
+        self.pools[class as usize].shares.add(principal, slots);
     }
 
     /// A slot is held until the disk has answered, even if its read was cancelled. Returns what it reserved.
     pub fn release(&mut self, ticket: Ticket) -> u64 {
-        let (class, principal, reserved_bytes) =
+        let RunningRead { class, principal, slots, reserved_bytes } =
             self.running.remove(&ticket).expect("every client's disk read holds a slot");
-        self.pools[class as usize].shares.remove(principal, 1);
+        self.pools[class as usize].shares.remove(principal, slots);
         self.pools[class as usize].served += 1;
         if class != ReadClass::Bucket {
             self.finished

@@ -98,6 +98,8 @@ pub(super) struct Subscription {
     is_untried: bool,
     /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
     is_replay: bool,
+    /// The disk has failed it. Until then it tries that, since a seek by stamp may well pass over all that is evicted.
+    has_missed: bool,
     /// Its last page stopped short of all that it may read.
     is_behind: bool,
     pace: Pace,
@@ -139,6 +141,7 @@ impl Subscription {
             is_warned: false,
             is_untried: true,
             is_replay: false,
+            has_missed: false,
             is_behind: false,
             is_hurried: false,
             stay: Stay { class: ReadClass::Tail, reminded: now, served: 0 },
@@ -341,9 +344,18 @@ impl Subscription {
     }
 
     fn needs_bucket(&self, ctx: &NodeContext) -> bool {
+        self.has_missed && self.may_need_bucket(ctx)
+    }
+
+    fn may_need_bucket(&self, ctx: &NodeContext) -> bool {
         let Read { stream, seek, .. } = self.read;
         ctx.store.is_archived(stream, &seek)
             && RangeMap::is_only_archived(ctx, stream, &RangeMap::narrow(ctx, stream, seek))
+    }
+
+    /// Whether it wants one shard at most, of which the bucket can give it a small part.
+    fn is_narrow(&self) -> bool {
+        matches!(&self.read.selection, Selection::Only(shards) if shards.len() <= 1)
     }
 
     fn key(&self) -> ReadKey {
@@ -446,7 +458,12 @@ impl Subscription {
             _ => max_bytes,
         };
         let (query, cost_before) = (self.query(ctx, max_bytes), ctx.store.scan_cost());
-        let found = ctx.find_with(query, if self.is_replay { Store::find_for_replay } else { Store::find });
+        let find = if self.is_replay { Store::find_for_replay } else { Store::find };
+        let found = match self.may_need_bucket(ctx) {
+            true if self.has_missed => ctx.store.find_in_bucket(query),
+            true => find(&mut ctx.store, query),
+            false => ctx.find_with(query, find),
+        };
         slots.charge(self.principal, (ctx.store.scan_cost() - cost_before) as usize);
         match ctx.await_found(found, ReadWaiter::Reader(self.key())) {
             Ok(answer) => self.handle_answer(ctx, slots, answer),
@@ -455,7 +472,7 @@ impl Subscription {
                 ctx.flow.scheduler.reserve(Background::Replay, reserved_bytes);
                 let class = self.class(ctx);
                 self.stay = Stay { class, reminded: ctx.now, served: slots.served(class) };
-                slots.acquire(class, self.principal, ticket, reserved_bytes);
+                slots.acquire(class, self.principal, ticket, reserved_bytes, self.is_narrow());
                 self.wait = Wait::Disk(ticket);
                 true
             }
@@ -508,6 +525,12 @@ impl Subscription {
                 let trim = ctx.store.trim(stream);
                 let clock = trim.newest_dropped(&self.read.selection);
                 ReadAnswer::Trimmed(Box::new(StreamState { clock, ..trim.through }))
+            }
+            Answer::Missing if !self.has_missed && self.may_need_bucket(ctx) => {
+                (self.has_missed, self.is_untried) = (true, true);
+                self.is_replay = !self.is_tail(ctx, self.read.seek.from);
+                self.await_slot(ctx, slots);
+                return true;
             }
             Answer::Missing => RangeMap::redirect(ctx, stream, self.read.seek),
             Answer::Lost(loss) => ReadAnswer::Damaged { loss, is_final: true },

@@ -29,7 +29,7 @@ const FRAME_BYTES: usize = 16 << 10;
 /// Set beside a chunk's lane and origin if it has a total. No pack from before format 6 has it.
 const HAS_TOTAL: u64 = 1 << 16;
 
-#[derive(Debug, Wire)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Block {
     pub first: Index,
     /// The last row's.
@@ -46,7 +46,7 @@ impl Block {
     }
 
     /// Writes consecutive rows, of which there must be one at least.
-    pub(super) fn write(rows: &[Record], out: &mut PackOutput) -> Self {
+    pub fn write(rows: &[Record], out: &mut PackOutput) -> Self {
         let headers: Vec<_> = rows.iter().map(|row| (row.header().to_bytes(), row.changes())).collect();
         let headers = out.put(&headers.to_bytes());
         let chunks =
@@ -158,7 +158,7 @@ fn admission_stride(chunks: &[(u64, ShardChunk)]) -> Option<usize> {
 }
 
 /// Adds each of the frame's chunks to those of its row.
-fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>>]) -> Result<(), Malformed> {
+pub fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>>]) -> Result<(), Malformed> {
     let mut input = &frame[..];
     let (stride, list_bytes): (usize, usize) = (take_number(&mut input)?, take_number(&mut input)?);
     take_slice(&mut input, list_bytes)?;

@@ -15,7 +15,7 @@
 //!
 //! A reader of all shards reads an extent from start to end. A reader of one shard reads the table, one shard
 //! page, and then the headers and one frame of each block that has the shard. Nothing here does any I/O, so
-//! those can as well be ranged requests to an object store, which would want larger blocks.
+//! a bucket's objects have the same blocks, though larger.
 
 mod block;
 mod delta;
@@ -26,7 +26,7 @@ mod writer;
 use bytes::Bytes;
 use sennit_wire::{Decoder, Index, Shard, Stamp, Stream, StreamState, Wire};
 
-pub use self::block::Block;
+pub use self::block::{Block, decode_frame};
 pub use self::section::{PackOutput, Section};
 pub use self::writer::PackWriter;
 use super::{BLOCK_BYTES, MAX_NUMBER, blob};
@@ -69,7 +69,7 @@ pub struct PackTable {
 }
 
 /// Sections that divide the shards between them, each with its first shard. They ascend.
-#[derive(Debug, Default, Wire)]
+#[derive(Clone, Debug, Default, PartialEq, Wire)]
 pub struct ByShard(pub Vec<(Shard, Section)>);
 
 /// One shard's part of an extent.

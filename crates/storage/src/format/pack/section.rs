@@ -50,6 +50,17 @@ impl PackOutput {
         self.bytes.resize((self.end().next_multiple_of(BLOCK_BYTES) - self.offset) as usize, 0);
     }
 
+    /// One section for all that has been put since `offset`, by which that can be verified at once.
+    pub fn section_from(&self, offset: u64) -> Section {
+        let stored = &self.bytes[(offset - self.offset) as usize..];
+        Section {
+            offset,
+            stored_bytes: stored.len() as u32,
+            plain_bytes: stored.len() as u32,
+            sum: checksum(stored),
+        }
+    }
+
     pub fn put(&mut self, plain: &[u8]) -> Section {
         assert!(plain.len() <= MAX_PLAIN_BYTES, "a chunk of {} bytes could not be read back", plain.len());
         let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain));
