@@ -229,6 +229,7 @@ Older entries use earlier words:
 | 422 | [One request for the region finds a rollback](422-one-request-finds-a-rollback.md) | In use |
 | 505 | [What a bucket's checks can notice for their price](505-what-a-bucket-can-notice-for-its-price.md) | In use |
 | 690 | [Objects are sorted by shard](690-objects-sorted-by-shard.md) | In use |
+| 691 | [Objects that are mostly dead are rewritten](691-rewriting-objects.md) | In use |
 
 ## Topics, groups and snapshots
 

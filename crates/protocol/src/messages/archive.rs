@@ -1,7 +1,7 @@
-//! Between a head and the node that uploads its records to the bucket.
+//! Between a head and the other nodes, about what it puts in the bucket.
 
 use sennit_storage::{Archive, Marker, Object, Upload};
-use sennit_wire::{Epoch, Index, Stream, Wire};
+use sennit_wire::{Epoch, EpochVector, Index, Lane, Stream, Wire};
 
 #[derive(Clone, Debug, Wire)]
 pub enum ArchiveMessage {
@@ -23,6 +23,26 @@ pub enum ArchiveMessage {
         object: Box<Object>,
         sighting: Sighting,
     },
+    /// To the head of `lane`: how far does its backup go?
+    BackupQuery {
+        asker: Lane,
+        id: u64,
+        lane: Lane,
+    },
+    Backup {
+        asker: Lane,
+        id: u64,
+        point: Box<BackupPoint>,
+    },
+}
+
+#[derive(Clone, Debug, Wire)]
+pub struct BackupPoint {
+    pub lane: Lane,
+    /// How far each origin's stream goes in the lane's manifest.
+    pub closed: EpochVector,
+    /// The epoch of the newest entry that the lane has committed.
+    pub newest_entry: Epoch,
 }
 
 /// Of two answers from one node, the later in this order counts.

@@ -21,7 +21,7 @@ use sennit_link::meter::LinkStamp;
 use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, RegionUuid, Schema, Wire};
 
 pub use self::archive::ArchiveMessage;
-pub(crate) use self::archive::{Sighting, UploadProgress, UploadRequest};
+pub(crate) use self::archive::{BackupPoint, Sighting, UploadProgress, UploadRequest};
 pub(crate) use self::atomic::AtomicEncoder;
 pub use self::atomic::{AtomicMessage, AtomicMessages, Proposal, ToCoordinator, ToParticipant};
 pub use self::controller::ControlMessage;

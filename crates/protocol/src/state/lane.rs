@@ -20,6 +20,7 @@ use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable, Overrule};
 use super::name_owners::{NameClaim, NameOwners};
 use super::numberings::Numberings;
 use super::producers::{ForgottenProducers, ProducedRun, ProducerRows, Producers};
+use super::reclaims::{ReclaimChange, Reclaims};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::seen_commits::SeenCommits;
@@ -98,6 +99,8 @@ pub(crate) struct LaneState {
     pub overrule_places: Vec<OverrulePlace>,
     #[wire(since = 8)]
     pub shared: SharedEntries,
+    #[wire(since = 8)]
+    pub reclaims: Reclaims,
     /// None unless an overrule has cost the lane an atomic entry, or its decision, that another lane may have.
     #[wire(since = 8)]
     pub lost_copies: Option<LostCopies>,
@@ -168,6 +171,8 @@ pub(crate) enum Change {
     /// These topics have no entry before this record of this origin's stream.
     #[wire(tag = 84, since = 8)]
     TopicsBegin(Origin, Vec<TopicId>, Index),
+    #[wire(tag = 85, since = 8)]
+    Reclaim(Box<ReclaimChange>),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -277,7 +282,7 @@ impl LaneState {
                 Change::Agreements(batch) => self.agreements.push(record, batch)?,
                 Change::Retention(change) if change.is_explicit_trim() && self.undo.date == Epoch(0) => {
                     self.retention.undated_trim = record.stream_state().newest_entry;
-                    self.retention.apply(*change);
+                    self.apply(Change::Retention(change), tuning);
                 }
                 Change::Catalogue(change) => {
                     self.catalogue.apply_in(record.stream_state().newest_entry, *change)
@@ -325,7 +330,11 @@ impl LaneState {
                 archive.forget_through(self.retention.trimmed_through(origin));
             }
             Change::SetRegionUuid(region_uuid) => self.region_uuid = region_uuid,
-            Change::Retention(change) => self.retention.apply(*change),
+            Change::Retention(change) => {
+                self.reclaims.follow(&change, &self.retention);
+                self.retention.apply(*change);
+            }
+            Change::Reclaim(change) => self.reclaims.apply(*change, &self.retention),
             Change::Settings(settings) => {
                 // What the old age let go of and no lane has trimmed, such as a topic that was kept for longer, stays.
                 if settings.retain_age_ms != self.settings.retain_age_ms {

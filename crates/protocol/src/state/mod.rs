@@ -26,6 +26,7 @@ mod numberings;
 mod paged_map;
 mod paged_queue;
 mod producers;
+mod reclaims;
 mod restore_point;
 mod retention;
 mod seeded_map;
@@ -59,6 +60,7 @@ pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameEntry, NameOwners
 pub(crate) use self::producers::{
     Assurances, ForgottenProducers, ProducedRun, ProducerKey, ProducerRows, Producers,
 };
+pub(crate) use self::reclaims::{ObjectNames, ReclaimChange};
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, GRACE_AGE_MS, Holds, Horizon, OrderPlace, RetentionChange,

@@ -1,5 +1,6 @@
 //! Jobs for the bucket. They run on threads of their own, so that a bucket that hangs holds up no disk.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -12,8 +13,8 @@ use super::marker::write_marker;
 use super::standing::exists;
 use super::writer::{is_full, is_intact};
 use super::{
-    ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication,
-    RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified, upload,
+    ArchiveReader, Bucket, Examination, Examined, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE,
+    Object, Publication, RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified, upload,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -44,7 +45,9 @@ pub(crate) enum Task {
     FindUnlisted(ArchiveReader, Index),
     Verify(ArchiveReader, RangeInclusive<Index>),
     Publish(Publication),
-    Sweep(Sweep, Expectation),
+    Sweep(Sweep, Expectation, BTreeMap<Stream, (ArchiveReader, Index)>),
+    /// With the last trimmed record.
+    Examine(ArchiveReader, Examination, Index),
     CheckManifest {
         path: String,
         is_second_copy: bool,
@@ -64,6 +67,7 @@ pub(crate) enum Product {
     Verified(Verified),
     Surveyed(Standing),
     Swept(Sweep),
+    Examined(Examined),
     Found(bool),
     Unlisted(Unlisted),
     Nothing,
@@ -96,7 +100,7 @@ impl BucketJob {
     pub fn queue(&self) -> BucketQueue {
         match *self.task {
             Task::Read(..) => BucketQueue::Read,
-            Task::Sweep(..) => BucketQueue::Cleanup,
+            Task::Sweep(..) | Task::Examine(..) => BucketQueue::Cleanup,
             _ => BucketQueue::Backup,
         }
     }
@@ -176,9 +180,13 @@ impl Task {
                 marker.expect(bucket, folder, known)?;
                 publication.write(bucket, folder, *marker).map(Product::Surveyed)
             }
-            Self::Sweep(sweep, expected) => {
+            Self::Examine(reader, examination, trimmed) => {
                 marker.expect(bucket, folder, known)?;
-                let rest = sweep.take_step(bucket, folder, *marker, &expected)?;
+                examination.run(bucket, &reader, trimmed).map(Product::Examined)
+            }
+            Self::Sweep(sweep, expected, readers) => {
+                marker.expect(bucket, folder, known)?;
+                let rest = sweep.take_step(bucket, folder, *marker, &expected, &readers)?;
                 Ok(rest.map_or_else(Product::Surveyed, Product::Swept))
             }
             Self::CheckManifest { path, is_second_copy } => {
@@ -277,6 +285,7 @@ impl fmt::Debug for BucketJob {
             Task::FindUnlisted(..) => "list",
             Task::Publish(..) => "publish",
             Task::Sweep(..) => "sweep",
+            Task::Examine(..) => "examine",
         };
         write!(f, "BucketJob({kind})")
     }

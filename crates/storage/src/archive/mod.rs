@@ -20,7 +20,7 @@
 //! A *replacement* holds records again whose object is lost. It becomes a root, and so do the objects that a search
 //! passes on its way to those records. Searches then end at the replacement, and no other object is rewritten. If it
 //! begins inside a lost object, its directory names that one too. If it is itself lost, a listing finds what it replaced.
-//! So a replacement never hides a record. See journal/170 and 172.
+//! So a replacement never hides a record. See journal/170 and 172. A [rewrite] is a replacement without the dead entries.
 
 mod blocks;
 mod bucket;
@@ -31,6 +31,7 @@ mod marker;
 mod pages;
 mod partial;
 mod reader;
+mod rewrite;
 mod standing;
 mod sweep;
 mod writer;
@@ -39,7 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use sennit_wire::{
-    Generation, Index, Lane, OpenReservation, Origin, Position, RegionUuid, Schema, Selection, Shard,
+    Generation, Index, Lane, OpenReservation, Origin, Position, Record, RegionUuid, Schema, Selection, Shard,
     ShardStamps, Stamp, Stream, StreamState, TopicId, Trailing, Wire,
 };
 
@@ -51,6 +52,7 @@ pub use self::job::{BucketDone, BucketJob, BucketQueue};
 pub use self::marker::{Marker, claim};
 pub(crate) use self::reader::Unreadable;
 pub use self::reader::{ArchiveReader, Lost, Unlisted, Verified};
+pub use self::rewrite::{Examination, Examined, Rewritten};
 pub use self::standing::{Expectation, Standing, Swept};
 pub use self::sweep::Sweep;
 pub use self::writer::{
@@ -296,7 +298,20 @@ fn children_among(roots: &[Object]) -> &[Object] {
     &roots[kept..]
 }
 
+impl Upload {
+    /// For a rewrite, which stays right however many objects follow, as long as no replacement does.
+    pub fn on_top_of(self, archive: &Archive) -> Self {
+        Self { archive: archive.id, ..self }
+    }
+}
+
 impl NewestEntries {
+    fn of(records: &[Record]) -> Self {
+        let mut newest = Self::default();
+        records.iter().flat_map(Record::chunks).for_each(|chunk| newest.raise(chunk.shard, chunk.newest));
+        newest
+    }
+
     fn is_any_above(&self, selection: &Selection, after: Stamp) -> bool {
         match selection {
             Selection::All => self.0.highest_before(Shard::CATALOGUE) > after,

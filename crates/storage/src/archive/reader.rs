@@ -96,6 +96,13 @@ pub struct Unlisted {
     pub names: usize,
 }
 
+/// An object, and the records that searches find in it.
+pub(super) struct Holder {
+    pub records: RangeInclusive<Index>,
+    pub object: Object,
+    pub directory: Arc<ObjectDirectory>,
+}
+
 /// Where a search ended.
 #[derive(Default)]
 struct Place {
@@ -154,6 +161,10 @@ impl ArchiveReader {
             cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)),
             format: BlockFormat::Sorted { max_bytes: MAX_BLOCK_BYTES },
         }
+    }
+
+    pub(super) fn with_own_cache(&self) -> Self {
+        Self { cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)), ..self.clone() }
     }
 
     /// The records from `from` to the end of their block. The first may be a bundle that begins earlier. There are
@@ -243,6 +254,10 @@ impl ArchiveReader {
             }
         }
         Ok(passed.map_or(Answer::Missing, Answer::Page))
+    }
+
+    pub(super) fn holder_of(&self, bucket: &dyn Bucket, record: Index) -> io::Result<Option<Object>> {
+        Ok(self.find(bucket, record)?.holder().copied())
     }
 
     /// Where the record is, or would be.
@@ -364,6 +379,18 @@ impl ArchiveReader {
         Ok(Some((*object, directory)))
     }
 
+    /// The first records that may reach the seek and are in one object, and that object. It must be one that the tree names.
+    pub(super) fn holder_at(&self, bucket: &dyn Bucket, seek: &Seek) -> io::Result<Option<Holder>> {
+        let place = self.search(bucket, seek, |_| {}, |_, _| false)?;
+        let Some((object, directory)) = self.open(bucket, &place)? else { return Ok(None) };
+        if place.holder().is_none() {
+            return Err(self.gap_at(&place));
+        } else if place.listed_until.is_some() {
+            return Err(io::Error::other("an object was found only by listing"));
+        }
+        Ok(Some(Holder { records: place.from..=place.last(), object, directory }))
+    }
+
     /// Says which records are lost, or else which could not be read.
     fn explain(&self, error: io::Error, place: &Place) -> io::Error {
         if !is_loss(&error) {
@@ -440,7 +467,7 @@ impl ArchiveReader {
     /// Reads the records' objects from the bucket, and uses nothing that an earlier call has cached. It stops early after about an object's
     /// worth of bytes.
     pub fn verify(&self, bucket: &dyn Bucket, records: RangeInclusive<Index>) -> io::Result<Verified> {
-        let reader = Self { cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)), ..self.clone() };
+        let reader = self.with_own_cache();
         let mut found = Verified { next: *records.start(), ..Verified::default() };
         let mut names = None;
         for _ in 0..MAX_OBJECTS_AT_ONCE {

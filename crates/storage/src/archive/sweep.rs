@@ -3,12 +3,14 @@
 //! A bucket deletes one object with each request, and a shorter retention can free a million. So this is no part of writing a
 //! manifest. A sweep lists once, and then takes a job for each batch, each of which compares the bucket with the log anew.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use sennit_wire::{Epoch, Index, Position, Stream};
 
+use super::standing::exists;
 use super::writer::{SECOND_COPY, keep_reserve};
-use super::{Bucket, Expectation, Marker, RegionFolder, Standing, sortable};
+use super::{ArchiveReader, Bucket, Expectation, Marker, RegionFolder, Standing, records_named, sortable};
 
 /// One job deletes no more than this.
 const BATCH_OBJECTS: usize = 256;
@@ -23,22 +25,29 @@ pub struct Sweep {
     pub trimmed: Vec<(Stream, Index)>,
     /// If the files of cutoffs have yet to be listed: no restore can go back before this epoch.
     pub expired: Option<Epoch>,
+    /// The objects that the manifest has rewrites of, and whose rewrites have yet to be looked for.
+    pub superseded: Vec<(Stream, String)>,
     /// What is left to delete, oldest last.
     pub paths: Vec<String>,
 }
 
 impl Sweep {
     pub fn is_done(&self) -> bool {
-        self.trimmed.is_empty() && self.expired.is_none() && self.paths.is_empty()
+        self.trimmed.is_empty()
+            && self.expired.is_none()
+            && self.superseded.is_empty()
+            && self.paths.is_empty()
     }
 
     /// Deletes a batch, and returns the rest. O8: it changes nothing unless the bucket is as expected.
+    /// `readers` has the present archive and the last trimmed record of each stream with superseded objects.
     pub(super) fn take_step(
         mut self,
         bucket: &dyn Bucket,
         folder: RegionFolder,
         marker: Marker,
         expected: &Expectation,
+        readers: &BTreeMap<Stream, (ArchiveReader, Index)>,
     ) -> io::Result<Result<Self, Standing>> {
         match expected.survey(bucket, folder, marker)? {
             Standing::Accounted { manifest: Some(newest), .. } if newest >= self.manifest => {}
@@ -55,6 +64,27 @@ impl Sweep {
         for (stream, last) in std::mem::take(&mut self.trimmed) {
             let (objects, swept) = (folder.of_stream(stream), expected.swept_objects(marker, stream));
             self.add(&objects, &bucket.list_after(&objects, &swept, &sortable(last + 1))?);
+        }
+        let mut found = BTreeSet::new();
+        for (stream, name) in std::mem::take(&mut self.superseded) {
+            let (path, (reader, trimmed)) =
+                (format!("{}/{name}", folder.of_stream(stream)), &readers[&stream]);
+            // O3: it stays if the bucket has lost its rewrite, or if a repair has made the tree name it again.
+            if let Some(last) = records_named(&name).map(|it| *it.end()).filter(|last| last > trimmed) {
+                let holder = reader.holder_of(bucket, last)?.map(|it| folder.path_of(stream, &it));
+                match holder {
+                    Some(holder) if holder == path => continue,
+                    Some(holder) if found.contains(&holder) || exists(bucket, &holder)? => {
+                        found.insert(holder)
+                    }
+                    _ => {
+                        return Err(io::Error::other(format!(
+                            "the object that supersedes {path} is missing"
+                        )));
+                    }
+                };
+            }
+            self.paths.push(path);
         }
         let batch = self.paths.split_off(self.paths.len().saturating_sub(BATCH_OBJECTS));
         batch.iter().rev().try_for_each(|path| bucket.delete(path))?;

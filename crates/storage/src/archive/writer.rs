@@ -14,7 +14,7 @@ use super::{
     Standing, Upload, children_among, sortable,
 };
 use crate::counted::{CountedBytes, ListedSize};
-use crate::format::pack::PackOutput;
+use crate::format::pack::{PackOutput, Section};
 
 /// An object ends with the record that takes it to this size. Its uploader holds it in memory three times over.
 pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
@@ -46,8 +46,7 @@ pub fn upload(
     let last = records.last().expect("an object has a record").header();
 
     let (blocks, layouts) = reader.format.write(&records, &mut output);
-    let (archive, mut own) = (&*reader.archive, NewestEntries::default());
-    records.iter().flat_map(Record::chunks).for_each(|chunk| own.raise(chunk.shard, chunk.newest));
+    let (archive, own) = (&*reader.archive, NewestEntries::of(&records));
     let mut added = own.clone();
     added.0.retain(|shard, stamp| archive.newest.0.get(shard).is_none_or(|before| before < stamp));
     let mut directory = ObjectDirectory {
@@ -81,14 +80,27 @@ pub fn upload(
         first,
         end: last.stream_state,
         total,
-        directory: output.put(&directory.to_bytes()),
+        directory: Section::default(),
     };
+    let object = put_object(bucket, reader, object, &directory, output)?;
+    Ok(Upload { object, newest: added, archive: archive.id, earlier })
+}
+
+/// Ends an object whose blocks are in `output`, and stores it. Returns it with the place of its directory.
+pub(super) fn put_object(
+    bucket: &dyn Bucket,
+    reader: &ArchiveReader,
+    object: Object,
+    directory: &ObjectDirectory,
+    mut output: PackOutput,
+) -> io::Result<Object> {
+    let object = Object { directory: output.put(&directory.to_bytes()), ..object };
     let trailer = checksummed(object.to_bytes());
     output.bytes.extend_from_slice(&trailer);
     output.bytes.extend_from_slice(&(trailer.len() as u32).to_le_bytes());
 
-    put_once(bucket, &reader.folder.path_of(last.stream, &object), output.bytes.into())?;
-    Ok(Upload { object, newest: added, archive: archive.id, earlier })
+    put_once(bucket, &reader.folder.path_of(reader.stream, &object), output.bytes.into())?;
+    Ok(object)
 }
 
 /// What a whole object says of itself, if that is intact. It is needed only once the directory that names it is lost.

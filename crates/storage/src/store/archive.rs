@@ -5,7 +5,7 @@
 //!        trim                                                archive's end       tip
 //! ```
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +17,9 @@ use sennit_wire::{
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
-    Archive, ArchiveReader, BlockFormat, BucketDone, BucketJob, Expectation, Lost, MAX_BLOCK_BYTES, Marker,
-    Object, ObjectCache, Publication, RegionFolder, Standing, Sweep, Unlisted, Unreadable, Upload, Verified,
+    Archive, ArchiveReader, BlockFormat, BucketDone, BucketJob, Examination, Examined, Expectation, Lost,
+    MAX_BLOCK_BYTES, Marker, Object, ObjectCache, Publication, RegionFolder, Standing, Sweep, Unlisted,
+    Unreadable, Upload, Verified,
 };
 use crate::counted::ListedSize;
 use crate::job::read::ReadSnapshot;
@@ -116,6 +117,8 @@ pub enum BucketOutcome {
     Surveyed(Standing),
     /// Of [`Store::sweep_bucket`], with what is left to do. If the bucket was not as expected, it is `Surveyed`.
     Swept(Box<Sweep>),
+    /// Of [`Store::examine`].
+    Examined(Box<Examined>),
     /// Of [`Store::find_object`], [`Store::check_manifest`] or [`Store::find_knock`].
     Found(bool),
     /// Of [`Store::find_unlisted`].
@@ -372,7 +375,19 @@ impl Store {
 
     /// Deletes a batch of what a manifest no longer needs.
     pub fn sweep_bucket(&mut self, sweep: Sweep, expected: Expectation) -> Ticket {
-        self.submit_for_caller(Task::Sweep(sweep, expected))
+        let streams = BTreeSet::from_iter(sweep.superseded.iter().map(|(stream, _)| *stream));
+        let readers =
+            streams.into_iter().map(|it| (it, (self.archive_reader(it), self.trim(it).index()))).collect();
+        self.submit_for_caller(Task::Sweep(sweep, expected, readers))
+    }
+
+    /// Looks for objects that are mostly dead, and uploads a rewrite of the first few.
+    pub fn examine(&mut self, stream: Stream, examination: Examination) -> Ticket {
+        self.submit_for_caller(Task::Examine(
+            self.archive_reader(stream),
+            examination,
+            self.trim(stream).index(),
+        ))
     }
 
     /// Finds out, with one request, whether a copy of the manifest with this [name](Publication::name) is intact.
@@ -582,6 +597,7 @@ impl Store {
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
             (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
             (_, Ok(Product::Swept(rest))) => BucketOutcome::Swept(Box::new(rest)),
+            (_, Ok(Product::Examined(examined))) => BucketOutcome::Examined(Box::new(examined)),
             (_, Ok(Product::Found(is_found))) => BucketOutcome::Found(is_found),
             (_, Ok(Product::Unlisted(records))) => BucketOutcome::Unlisted(records),
             (_, Ok(_)) => BucketOutcome::Succeeded,

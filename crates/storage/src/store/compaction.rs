@@ -101,7 +101,7 @@ impl Store {
         } else {
             unsampled.map(|number| {
                 self.catalog.segment(number).cut_ms = None;
-                BackgroundJob::Sample(number, self.spans_to_sample(number), self.limits(), self.sweep())
+                BackgroundJob::Sample(number, self.spans_to_sample(number), self.limits(), self.drop_rules())
             })
         }
     }
@@ -311,7 +311,7 @@ impl Store {
             rolled_ms: rolled_ms.expect("a compaction has a source"),
             unread,
             spans: spans.into(),
-            output: CompactionWriter::new(self.limits(), self.sweep()),
+            output: CompactionWriter::new(self.limits(), self.drop_rules()),
         })
     }
 

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Shard, ShardStamps, Stamp, Stream};
+use sennit_wire::{Cutoffs, Epoch, EpochVector, Record, Seek, Shard, ShardStamps, Stamp, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
@@ -22,7 +22,7 @@ const MAX_EXAMINED_SHARDS: usize = 4096;
 
 static NO_HOLDS: LazyLock<ShardStamps> = LazyLock::new(ShardStamps::default);
 
-/// What a compaction may drop, as of when it was planned.
+/// What a compaction or a rewrite of objects may drop, as of when it was planned.
 #[derive(Clone, Debug, Default)]
 pub struct DropRules {
     cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
@@ -35,21 +35,39 @@ pub struct DropRules {
 
 impl DropRules {
     /// The record with tombstones for all that may go, unless nothing may.
-    pub fn apply(&self, record: &Record) -> Option<Record> {
+    pub(crate) fn apply(&self, record: &Record) -> Option<Record> {
         let stream = record.header().stream;
-        let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
         // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.
-        let is_shipped = record.stream_state().clock <= shipped;
-        let erasable = |shard| cutoffs.erasable(shard, self.holds.get(&stream).unwrap_or(&NO_HOLDS));
-        let cutoff = |shard: Shard| match self.uploaded.get(&stream) {
-            Some(uploaded) => erasable(shard).min(cutoffs.of_retention(shard).max(*uploaded)),
-            None => erasable(shard),
+        let is_shipped = record.stream_state().clock <= Stamp::end_of(self.shipped[stream.origin]);
+        let may_be_cut = is_shipped && self.cutoffs.contains_key(&stream);
+        may_be_cut.then(|| record.with_tombstones(self.regions, |shard| self.cutoff(stream, shard)))?
+    }
+
+    /// The stamp at or below which the shard's entries may go.
+    pub(crate) fn cutoff(&self, stream: Stream, shard: Shard) -> Stamp {
+        let Some(cutoffs) = self.cutoffs.get(&stream) else { return Stamp::ZERO };
+        let erasable = cutoffs.erasable(shard, self.holds.get(&stream).unwrap_or(&NO_HOLDS));
+        let cutoff = match self.uploaded.get(&stream) {
+            Some(uploaded) => erasable.min(cutoffs.of_retention(shard).max(*uploaded)),
+            None => erasable,
         };
-        is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoff(shard).min(shipped)))?
+        cutoff.min(Stamp::end_of(self.shipped[stream.origin]))
+    }
+
+    /// As [`Store::last_droppable_epoch`] was.
+    pub fn last_epoch(&self, stream: Stream) -> Epoch {
+        self.uploaded.get(&stream).map_or(Epoch(0), |it| it.epoch()).min(self.shipped[stream.origin])
+    }
+
+    #[cfg(test)]
+    pub(crate) fn of_one(stream: Stream, cutoffs: Cutoffs) -> Self {
+        let mut rules = Self { cutoffs: [(stream, Arc::new(cutoffs))].into(), regions: 1, ..Self::default() };
+        rules.shipped[stream.origin] = Epoch(u64::MAX);
+        rules
     }
 
     /// Whether the cluster's retention has passed the record, so that only some topics keep it.
-    pub fn has_passed(&self, record: &Record) -> bool {
+    pub(crate) fn has_passed(&self, record: &Record) -> bool {
         self.cutoffs.get(&record.header().stream).is_some_and(|it| record.stream_state().clock <= it.default)
     }
 }
@@ -133,7 +151,12 @@ impl Store {
         }
     }
 
-    pub(super) fn sweep(&self) -> DropRules {
+    /// The newest epoch of the stream that both the bucket and every region have.
+    pub fn last_droppable_epoch(&self, stream: Stream) -> Epoch {
+        self.uploaded(stream).map_or(Epoch(0), Stamp::epoch).min(self.catalog.shipped[stream.origin])
+    }
+
+    pub fn drop_rules(&self) -> DropRules {
         let cut = self.catalog.streams.iter().filter(|(_, log)| log.cutoffs.version > 0);
         let cutoffs: BTreeMap<_, _> = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
         let uploaded = cutoffs.keys().filter_map(|stream| Some((*stream, self.uploaded(*stream)?))).collect();

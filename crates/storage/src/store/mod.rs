@@ -36,7 +36,7 @@ use self::attachments::Attachments;
 use self::background::BackgroundScheduler;
 use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
-pub(crate) use self::cutoffs::DropRules;
+pub use self::cutoffs::DropRules;
 use self::find::Reads;
 use self::install::Installs;
 use self::read_back::ReadBack;

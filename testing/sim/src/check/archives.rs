@@ -3,7 +3,8 @@
 //! ```text
 //! O1        at the moment that any node takes records to be in the bucket, it has exactly their entries
 //! O2        is H2, but for the records whose objects the node has itself read
-//! O3        no object is deleted before its lane has trimmed all of it
+//! O3        no object is deleted before its lane has trimmed all of it, or a manifest names others that have the rest
+//! O18       a replacement has tombstones only for what its lane has trimmed
 //! O6        a loss that some disk or region can repair is repaired, though nobody reads it
 //! O8        no manifest is written beside one that has more, and a cluster on old disks changes nothing
 //! O9        is O1: an object that is committed to an old copy is not in the bucket
@@ -21,7 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit::{Start, Until};
 use sennit_protocol::restore::Backup;
-use sennit_storage::{Archive, ArchiveReader, Bucket, Lost, MemoryBucket, RegionFolder};
+use sennit_storage::{ArchiveReader, Bucket, Lost, MemoryBucket, RegionFolder, Store};
 use sennit_wire::{
     BucketMismatch, ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream, Time,
 };
@@ -42,6 +43,10 @@ pub struct Archives {
     versions: BTreeMap<(Origin, Stream), u64>,
     /// The objects that some archive has taken, each with its records.
     objects: BTreeMap<String, ((Origin, Stream), RangeInclusive<Index>)>,
+    /// Those that no search leads to any more, each with the first version of its archive for which that was so.
+    hidden: BTreeMap<String, u64>,
+    /// Those of them that have been deleted.
+    deleted: Mutex<BTreeSet<String>>,
     /// What each object held before it was lost or damaged.
     harmed: BTreeMap<String, Bytes>,
 }
@@ -72,10 +77,15 @@ impl Archives {
         &self,
         region: Origin,
     ) -> impl Iterator<Item = (&String, Stream, RangeInclusive<Index>)> {
-        let objects = self.objects.iter().filter(move |(_, (key, _))| key.0 == region);
+        let objects =
+            self.objects.iter().filter(move |(path, (key, _))| key.0 == region && !self.is_deleted(path));
         let untrimmed = objects
             .map(|(path, (key, it))| (path, key.1, *it.start().max(&(self.trimmed[key] + 1))..=*it.end()));
         untrimmed.filter(|(.., records)| !records.is_empty())
+    }
+
+    fn is_deleted(&self, path: &str) -> bool {
+        self.deleted.lock().expect("nothing panicked").contains(path)
     }
 
     /// The records of the objects that the node's process has read.
@@ -109,36 +119,47 @@ impl Archives {
         for stream in streams(world) {
             let trimmed = archives.trimmed.entry((region, stream)).or_default();
             *trimmed = store.trim(stream).index().max(*trimmed);
-            let (key, folder) = ((region, stream), store.region_folder());
+            let key = (region, stream);
             let (first, version) = (*trimmed + 1, archives.versions.entry(key).or_default());
             let Some(archive) = store.archive(stream).filter(|it| it.version() > *version) else { continue };
-            let has_leapt = std::mem::replace(version, archive.version()) + 1 < archive.version();
+            let first_unseen = std::mem::replace(version, archive.version()) + 1;
+            let (has_leapt, mut holders) = (first_unseen < archive.version(), BTreeSet::new());
             let (archived, latest) =
                 (archives.archived(region, stream), archive.latest().expect("it has one"));
             // A replacement must have its records, and hide no others.
             if latest.first <= archived {
-                archives.judge_records(world, folder, stream, archive, first..=archived);
+                holders.extend(archives.judge_records(world, store, stream, first..=archived));
             }
             // One that was committed unseen could be for any record.
             for index in (first..=archived).filter(|_| has_leapt) {
-                archives.judge_records(world, folder, stream, archive, index..=index);
+                holders.extend(archives.judge_records(world, store, stream, index..=index));
             }
             let new = first.max(latest.first.min(archived + 1))..=archive.index();
-            archives.judge_records(world, folder, stream, archive, new);
+            holders.extend(archives.judge_records(world, store, stream, new));
+            if latest.first <= archived || has_leapt {
+                archives.hidden.retain(|path, _| !holders.contains(path));
+                for (path, _) in
+                    archives.objects.iter().filter(|(path, it)| it.0 == key && !holders.contains(*path))
+                {
+                    archives.hidden.entry(path.clone()).or_insert(first_unseen);
+                }
+            }
             archives.archived.insert(key, archive.index());
         }
         world.checks.archives = archives;
     }
 
+    /// Returns the objects that they are in.
     fn judge_records(
         &mut self,
         world: &World,
-        folder: RegionFolder,
+        store: &Store,
         stream: Stream,
-        archive: &Archive,
         indexes: RangeInclusive<Index>,
-    ) {
-        let mut next = *indexes.start();
+    ) -> Vec<String> {
+        let (folder, archive) =
+            (store.region_folder(), store.archive(stream).expect("it has taken an object"));
+        let (mut next, mut holders) = (*indexes.start(), Vec::new());
         let (key, truth) = ((folder.region, stream), world.checks.commits.records(stream));
         let reader = ArchiveReader::new(folder, stream, archive.clone());
         let bucket = Watched { bucket: world.bucket(), harmed: &self.harmed, last_read: Mutex::default() };
@@ -152,6 +173,8 @@ impl Archives {
             );
             let path = bucket.last_read.lock().expect("nothing panicked").clone();
             let (_, last) = parse(&path).expect("only objects are read");
+            let is_replacement = next <= archived && !self.objects.contains_key(&path);
+            holders.push(path.clone());
             let (_, known) = self.objects.entry(path).or_insert((key, next..=last));
             *known = next.min(*known.start())..=last;
             for record in records {
@@ -161,6 +184,14 @@ impl Archives {
                         && has_entries_of(&record.entries_from(next), &truth[first - 1..last]),
                     "O1: the bucket has a false record: {record:?} of {key:?}"
                 );
+                for (_, tombstone) in record.tombstones().filter(|_| is_replacement) {
+                    let gone =
+                        store.cutoffs(stream).of(tombstone.shard).max(store.trim(stream).through.clock);
+                    assert!(
+                        tombstone.newest <= gone,
+                        "O18: a replacement in {key:?} has dropped {tombstone:?}"
+                    );
+                }
                 let closed_before = (record.first_index() as usize)
                     .checked_sub(2)
                     .map_or(Epoch(0), |it| truth[it].stream_state().closed);
@@ -173,15 +204,25 @@ impl Archives {
                 next = record.index() + 1;
             }
         }
+        holders
     }
 
-    pub fn judge_deletion(&self, path: &str) {
-        if let Some((key, records)) = self.objects.get(path) {
-            assert!(
-                *records.end() <= self.trimmed[key],
-                "O3: an object was deleted that retention must keep: {path}"
-            );
-        }
+    pub fn judge_deletion(&self, bucket: &MemoryBucket, path: &str) {
+        let Some((key, _)) = self.objects.get(path).filter(|(key, it)| *it.end() > self.trimmed[key]) else {
+            return;
+        };
+        let Some(hidden_by) = self.hidden.get(path) else {
+            panic!("O3: an object was deleted that retention must keep: {path}");
+        };
+        let lane = path.rsplitn(3, '/').last().expect("an object is in its lane's folder");
+        let newest = bucket.list(&format!("{lane}/manifests"), "~").expect("it does not fail").pop();
+        let version_in =
+            |name: String| name.split('.').nth(2)?.split('_').nth(key.1.origin.0.into())?.parse().ok();
+        assert!(
+            newest.and_then(version_in).is_some_and(|version: u64| version >= *hidden_by),
+            "O3: an object was deleted before a manifest had its rewrite: {path}"
+        );
+        self.deleted.lock().expect("nothing panicked").insert(path.into());
     }
 }
 

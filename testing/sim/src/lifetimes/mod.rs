@@ -21,9 +21,10 @@ use sennit_wire::{AdminCommand, Epoch, Lane, Origin, Stamp, Stream};
 use self::model::{Markers, Model, Name, Versions};
 use self::survey::Survey;
 use self::work::{INVOICES, NAMES, ORDERS, Task, bill, note_of};
+use crate::check::archives;
 use crate::faults::{Fault, Faults, Growth};
 use crate::rng::{RngExt, ms};
-use crate::{Output, Process, Shape, Tally, World};
+use crate::{ObjectHarm, Output, Process, Shape, Tally, World};
 
 const ERAS: usize = 3;
 /// A read from the oldest entry fails if retention overtakes it.
@@ -46,8 +47,17 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut world = World::with_regions(regions, shape, random.u64(..));
     world.allow_unfired_faults();
     let (model, processes, tasks) = Default::default();
-    let mut this =
-        Lifetime { random, growth: Growth::of(seed), world, model, processes, tasks, choices, tally };
+    let mut this = Lifetime {
+        random,
+        damage: Rng::with_seed(!seed),
+        growth: Growth::of(seed),
+        world,
+        model,
+        processes,
+        tasks,
+        choices,
+        tally,
+    };
     this.begin();
     (0..ERAS).for_each(|_| this.run_era());
     this.tally.add_time(&this.world);
@@ -56,6 +66,8 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
 struct Lifetime<'a> {
     random: Rng,
     growth: Option<Growth>,
+    /// For damage to the bucket.
+    damage: Rng,
     world: World,
     model: Rc<RefCell<Model>>,
     /// One for each region, while the work goes on.
@@ -110,6 +122,9 @@ impl Lifetime<'_> {
 
     /// Returns the last spell's faults, which go on.
     fn work(&mut self) -> Faults {
+        if self.damage.one_in(3) {
+            self.work_with_a_harmed_object();
+        }
         let mut faults = self.work_for_a_spell();
         for _ in 0..self.random.u32(..3) {
             self.heal(faults);
@@ -131,6 +146,19 @@ impl Lifetime<'_> {
             faults = self.work_for_a_spell();
         }
         faults
+    }
+
+    /// It may have been the last copy, so it is put back afterwards.
+    fn work_with_a_harmed_object(&mut self) {
+        let mut paths = self.world.paths_of(self.damage.pick(&self.world.regions()));
+        paths.retain(|path| archives::parse(path).is_some());
+        let Some(path) = self.damage.choice(paths) else { return };
+        self.tell(format!("{path} is harmed"));
+        self.world.harm_object(&path, self.damage.pick(&ObjectHarm::ALL));
+        let faults = self.work_for_a_spell();
+        self.world.put_back_objects();
+        self.heal(faults);
+        self.tally.add_evidence("objects harmed", 1);
     }
 
     /// As in a long heal, the other regions get all of the origin's lanes but one.

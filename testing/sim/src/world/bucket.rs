@@ -413,7 +413,7 @@ impl Bucket for Faulty<'_> {
 
     fn delete(&self, path: &str) -> io::Result<()> {
         self.may_fail()?;
-        self.checks.inspect(|checks| checks.judge_deletion(path));
+        self.checks.inspect(|checks| checks.judge_deletion(self.bucket, path));
         self.bucket.delete(path)?;
         let mut deleted = self.deleted.lock().expect("nothing panicked");
         deleted.paths.insert(path.into());

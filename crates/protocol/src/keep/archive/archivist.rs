@@ -14,13 +14,14 @@ use sennit_storage::{
     Upload,
 };
 use sennit_wire::{
-    Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stamp, Stream, StreamState, Time,
-    Wire,
+    Damage, Epoch, EpochVector, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stamp, Stream,
+    StreamState, Time, Wire,
 };
 
 use super::cost::{MANIFESTS_PER_INTERVAL, poll_scale};
 use super::knock::{Knocker, Manifest};
 use super::marker::is_marker_shared;
+use super::reclaimer::Reclaimer;
 use super::spot_check::SpotCheck;
 use super::surveyor::{Surveyor, expectation};
 use super::sweeper::{Freed, Sweeper};
@@ -49,6 +50,7 @@ pub(super) struct Archivist {
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
     pub sweeper: Sweeper,
+    pub reclaimer: Reclaimer,
     knocker: Knocker,
     /// The losses that an operator has accepted since the last tick.
     pub orders: Vec<Damage>,
@@ -73,6 +75,8 @@ struct StreamUploads {
     has_failed: bool,
     /// Whether the last upload was a replacement. They take turns with new objects, so that neither starves.
     was_replacing: bool,
+    /// The object that is being checked, if that is the reclaimer's.
+    rewrite: Option<Object>,
 }
 
 enum ArchiveStage {
@@ -122,6 +126,7 @@ struct Published {
     undo_end: UndoMark,
     regions: Regions,
     settings_revision: u64,
+    closed: EpochVector,
     freed: Freed,
     ends_knock: bool,
     began: Time,
@@ -151,6 +156,7 @@ impl Archivist {
             streams: ctx.setup.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
             sweeper: Sweeper::default(),
+            reclaimer: Reclaimer::default(),
             knocker: Knocker::default(),
             orders: Vec::new(),
             checked_at: None,
@@ -163,6 +169,11 @@ impl Archivist {
     pub fn lag(&self, ctx: &NodeContext) -> Option<Duration> {
         let since = self.waiting_since(ctx)?;
         Some(ctx.now - since + if since <= self.began { self.inherited_lag } else { Duration::ZERO })
+    }
+
+    /// How far each origin's stream goes in the lane's manifest, if this head has written one.
+    pub fn backed_up(&self) -> Option<EpochVector> {
+        self.publisher.written.map(|_| self.publisher.published.closed)
     }
 
     /// Keeps a long lag in the lane's log, for the next head.
@@ -210,8 +221,11 @@ impl Archivist {
                 > ctx.store.archived(uploads.stream).max(self.publisher.trimmed(uploads.stream.origin));
             let overtaken = uploads.waiting_since.filter(|_| is_overtaken);
             let unpublished = &mut self.publisher.waiting_since[0];
-            *unpublished =
-                [uploads.commit(ctx, log, builder), overtaken, *unpublished].into_iter().flatten().min();
+            *unpublished = [uploads.commit(ctx, log, builder, &mut self.reclaimer), overtaken, *unpublished]
+                .into_iter()
+                .flatten()
+                .min();
+            uploads.take_rewrite(ctx, builder, &mut self.reclaimer);
             uploads.tick(ctx, log, builder);
             if ctx.store.options().retain_bytes.is_some() {
                 ctx.store.measure_archive(uploads.stream);
@@ -228,6 +242,7 @@ impl Archivist {
         if is_lost || !may_write(ctx, log.lane) {
             self.publisher.forget(ctx.now);
             self.sweeper = Sweeper::default();
+            self.reclaimer.give_up();
             return;
         }
         let ends_knock = match self.knocker.tick(ctx, log.lane, builder, surveyor.is_bare(log.lane)) {
@@ -235,6 +250,9 @@ impl Archivist {
             manifest => manifest == Manifest::EndKnock,
         };
         self.sweeper.tick(ctx, log, builder);
+        if has_claimed_every_lane(ctx) {
+            self.reclaimer.tick(ctx, builder);
+        }
         self.publisher.forget_published_steps(ctx, builder);
         self.publisher.follow_regions(ctx);
         self.publisher.check_if_due(ctx, log.lane);
@@ -299,7 +317,8 @@ impl Archivist {
     }
 
     /// Returns whether the job was its own.
-    pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) -> bool {
+    pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) -> bool {
+        let now = ctx.now;
         let has_succeeded = matches!(outcome, BucketOutcome::Surveyed(Standing::Accounted { .. }));
         for uploads in self.streams.values_mut() {
             if let ArchiveStage::Checking { upload, ticket: awaited, since, poll } = &mut uploads.stage
@@ -318,7 +337,7 @@ impl Archivist {
         self.knocker.handle_outcome(now, ticket, outcome);
         let is_own = self.publisher.handle_outcome(now, ticket, outcome);
         if is_own && has_succeeded {
-            self.sweeper.record_manifest(self.publisher.published.freed.clone());
+            self.sweeper.record_manifest(ctx, self.publisher.published.freed.clone());
         }
         if std::mem::take(&mut self.publisher.published.ends_knock) {
             self.knocker.end(now);
@@ -338,11 +357,18 @@ impl StreamUploads {
             retry_at: ctx.now,
             has_failed: false,
             was_replacing: false,
+            rewrite: None,
         }
     }
 
     /// Commits an object that has been checked. Returns since when its records have waited.
-    fn commit(&mut self, ctx: &NodeContext, log: &Log, builder: &mut RecordBuilder) -> Option<Time> {
+    fn commit(
+        &mut self,
+        ctx: &NodeContext,
+        log: &Log,
+        builder: &mut RecordBuilder,
+        reclaimer: &mut Reclaimer,
+    ) -> Option<Time> {
         let ArchiveStage::Checked { upload, since, poll } = &mut self.stage else { return None };
         match poll.result(ctx) {
             PollResult::Shared => {}
@@ -371,6 +397,10 @@ impl StreamUploads {
         let follows =
             builder.state.archives.get(&origin).is_none_or(|archive| archive.is_followed_by(&upload));
         assert!(follows, "O1: lane {lane} uploads one object of a stream at a time");
+        if self.rewrite.is_some() {
+            self.commit_rewrite(ctx, builder, reclaimer, upload);
+            return None;
+        }
         reached!("an object was committed");
         tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "archived");
         let topics = builder.state.archives.get(&origin).unwrap_or(&Archive::default()).new_topics(&upload);
@@ -380,6 +410,7 @@ impl StreamUploads {
         builder.change(ctx, Change::Archive(origin, upload));
         if self.was_replacing {
             reached!("a lost object was replaced");
+            reclaimer.record_repair(ctx, builder, origin, object.end.newest_entry);
             tracing::info!(%lane, %origin, first = object.first, last = object.last(), "replaced lost records");
             return Some(ctx.now);
         }
@@ -387,6 +418,40 @@ impl StreamUploads {
         let since = self.waiting_since.unwrap_or(ctx.now);
         self.waiting_since = Some(since + (ctx.now - since).saturating_sub(age));
         Some(since)
+    }
+
+    /// Between two uploads, has the reclaimer's object checked like any other.
+    fn take_rewrite(&mut self, ctx: &mut NodeContext, builder: &RecordBuilder, reclaimer: &mut Reclaimer) {
+        let (ArchiveStage::Idle, Stream { origin, .. }) = (&self.stage, self.stream) else { return };
+        if self.rewrite.take().is_some() {
+            return reclaimer.give_up();
+        }
+        let Some((upload, archive)) = reclaimer.rewrite_of(origin).zip(builder.state.archives.get(&origin))
+        else {
+            return;
+        };
+        let (upload, mut poll) = (Box::new(upload.clone().on_top_of(archive)), Poll::default());
+        poll.ask_if_due(ctx, self.stream, upload.object);
+        (self.rewrite, self.retry_at) = (Some(upload.object), ctx.now);
+        self.stage = ArchiveStage::Checking { upload, ticket: None, since: ctx.now, poll };
+    }
+
+    /// The backup needs none of it, so nothing waits for the manifest that names it.
+    fn commit_rewrite(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        reclaimer: &mut Reclaimer,
+        upload: Box<Upload>,
+    ) {
+        let (Stream { lane, origin }, object) = (self.stream, upload.object);
+        let is_wanted = reclaimer.rewrite_of(origin).is_some_and(|it| it.object == object);
+        if is_wanted && object.last() > builder.state.retention.trimmed_through(origin) {
+            tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "rewrote objects");
+            builder.change(ctx, Change::Archive(origin, upload));
+            reclaimer.record_commit(ctx, builder);
+            self.rewrite = None;
+        }
     }
 
     fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &RecordBuilder) {
@@ -659,7 +724,13 @@ impl Publisher {
             objects: trimmed.iter().map(|(origin, (_, uploaded))| (*origin, *uploaded)).collect(),
         };
         let expired = has_news.then(|| expired_everywhere(ctx, log));
-        let freed = Freed { trims: trimmed, expired, manifest_bytes: manifest.len(), swept };
+        let superseded = log.state.reclaims.superseded.clone();
+        let freed = Freed { trims: trimmed, expired, superseded, manifest_bytes: manifest.len(), swept };
+        let mut closed = EpochVector::default();
+        for origin in ctx.setup.cluster.origins() {
+            closed[origin] =
+                covered(&ctx.store, Stream { lane, origin }, log.state.archives.get(&origin)).closed;
+        }
         self.running = Some((
             ticket,
             Published {
@@ -669,6 +740,7 @@ impl Publisher {
                 undo_end,
                 regions: Regions::now(ctx),
                 settings_revision,
+                closed,
                 freed,
                 ends_knock,
                 began: ctx.now,

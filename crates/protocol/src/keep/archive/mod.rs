@@ -5,18 +5,21 @@
 //! head ◀─Uploaded─ holder
 //! head reads the object's directory, the other nodes look for it too, and the head commits it ──▶ a node that reads it too may evict those records
 //! head writes the lane's manifest, and deletes what is trimmed
+//! head rewrites the objects that are mostly dead, and deletes them once a manifest names their rewrites
 //! head scrubs the objects, and has those that are lost uploaded again
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O17 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
+//! The invariants O1 to O19 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod access;
 mod archivist;
+mod backup_wait;
 mod cost;
 mod knock;
 mod losses;
 mod marker;
+mod reclaimer;
 pub mod restore;
 mod restored_totals;
 mod rewind;
@@ -49,7 +52,7 @@ use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::keep::history::admitted_clock;
 use crate::lane::log::RecordBuilder;
 use crate::lane::replica::Replica;
-use crate::messages::{ArchiveMessage, BucketAccess, Message};
+use crate::messages::{ArchiveMessage, BackupPoint, BucketAccess, Message};
 use crate::state::{
     Archives, Catalogue, Change, CutoffsByTopic, ExplicitCutoffs, LaneState, NameOwners, Placement,
     RegionUuids, RestorePoints, RetentionState, Totals, UndoChange, UndoMark, UndoSteps,
@@ -167,6 +170,18 @@ impl Archiver {
                 stream,
                 Question { head: from, object, marker, is_disputed },
             ),
+            ArchiveMessage::BackupQuery { asker, id, lane } => {
+                if let Some(closed) = self.archivists.get(&lane).and_then(Archivist::backed_up) {
+                    let point =
+                        Box::new(BackupPoint { lane, closed, newest_entry: ctx.tip(lane).newest_entry });
+                    send(ctx, from, ArchiveMessage::Backup { asker, id, point });
+                }
+            }
+            ArchiveMessage::Backup { asker, id, point } => {
+                if let Some(archivist) = self.archivists.get_mut(&asker) {
+                    archivist.reclaimer.handle_answer(ctx, id, *point);
+                }
+            }
             ArchiveMessage::Sighting { stream, object, sighting } => {
                 if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
                     archivist.handle_sighting(from, stream, &object, sighting);
@@ -209,6 +224,9 @@ impl Archiver {
             self.surveyor.overhear(*lane, &outcome);
             return archivist.sweeper.handle_outcome(ctx, outcome);
         }
+        if let Some(archivist) = self.archivists.values_mut().find(|it| it.reclaimer.awaits(ticket)) {
+            return archivist.reclaimer.handle_outcome(ctx, outcome);
+        }
         let outcome = &outcome;
         let has_succeeded = !matches!(outcome, BucketOutcome::Failed);
         let is_manifest = self.archivists.values().any(|it| it.is_writing(ticket));
@@ -233,7 +251,7 @@ impl Archiver {
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.surveyor.handle_outcome(ctx.now, ticket, outcome);
         for (lane, archivist) in &mut self.archivists {
-            if archivist.handle_outcome(ctx.now, ticket, outcome) {
+            if archivist.handle_outcome(ctx, ticket, outcome) {
                 self.surveyor.overhear(*lane, outcome);
             }
         }

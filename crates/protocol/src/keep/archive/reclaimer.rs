@@ -1,0 +1,195 @@
+//! A head frees what cutoffs have passed, by having the objects that are mostly dead [rewritten](Examination).
+//!
+//! ```text
+//! commit that a pass begins ──▶ fix what may go ──▶ wait for the backup (O19) ──▶ examine ──▶ commit the rewrite ──▶ rest
+//!                                                                                    ▲──────────────────────────────────┘
+//! ```
+//!
+//! The lane's state says in which epochs entries have died, so a pass looks only at their objects, and the next head goes on
+//! from where this one was. The stream's uploads go on while a job runs. The [sweeper](super::sweeper) deletes what is
+//! superseded. See journal/691.
+
+use std::sync::Arc;
+
+use sennit_storage::{BucketOutcome, DropRules, Examination, Examined, Rewritten, Ticket, Upload};
+use sennit_wire::{Epoch, Index, Origin, Seek, Stamp, Stream, Time};
+
+use super::backup_wait::BackupWait;
+use crate::context::{NodeContext, RangeMap};
+use crate::lane::log::RecordBuilder;
+use crate::messages::BackupPoint;
+use crate::state::legacy::tracks_topics_in_bucket;
+use crate::state::{Change, LoggedAt, ReclaimChange};
+
+/// A pass begins once in this many times `upload_after` at most, so that steady expiry costs one rewrite for as many objects.
+const INTERVALS_PER_PASS: u32 = 16;
+
+/// A lane examines no more objects than this in each `upload_after`. It also rests for as long as each job took.
+const OBJECTS_PER_INTERVAL: u32 = 256;
+
+/// The objects that become one end within this many times `upload_after`.
+const INTERVALS_PER_OBJECT: u32 = 64;
+
+/// A pass waits while this many objects have yet to be deleted.
+const MAX_SUPERSEDED: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Reclaimer {
+    stage: Stage,
+    next_pass_at: Time,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// The store knows the cutoffs that the pass is for once this is committed.
+    Beginning(LoggedAt),
+    AwaitingBackup(Arc<DropRules>, BackupWait),
+    Resting(Pass, Time),
+    Running(Pass, Ticket, Time),
+    /// With the end of its rest. Any rewrite has yet to be committed.
+    Ended(Pass, Box<Examined>, Time),
+}
+
+struct Pass {
+    rules: Arc<DropRules>,
+    /// It goes through the origins in turn.
+    origin: Origin,
+    next: Index,
+}
+
+impl Reclaimer {
+    pub fn tick(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
+        self.stage = match std::mem::take(&mut self.stage) {
+            Stage::Idle if ctx.now >= self.next_pass_at && has_work(ctx, builder) => {
+                self.next_pass_at = ctx.now + ctx.setup.tuning.upload_after * INTERVALS_PER_PASS;
+                change(ctx, builder, ReclaimChange::BeginPass);
+                Stage::Beginning(builder.prove_leadership())
+            }
+            Stage::Beginning(record) if builder.has_committed(ctx, record) => Stage::AwaitingBackup(
+                Arc::new(ctx.store.drop_rules()),
+                BackupWait::new(ctx, builder.stream.lane),
+            ),
+            Stage::AwaitingBackup(rules, mut wait) => match wait.tick(ctx) {
+                true => Stage::Resting(Pass { rules, origin: Origin(0), next: 0 }, ctx.now),
+                false => Stage::AwaitingBackup(rules, wait),
+            },
+            // A bucket that has lost something may need the objects as they are, and its backup may end earlier.
+            Stage::Resting(..) | Stage::Ended(..) if has_loss(ctx, builder) => Stage::Idle,
+            Stage::Resting(pass, until) if ctx.now >= until && may_begin_job(ctx, builder, pass.origin) => {
+                pass.begin_job(ctx, builder)
+            }
+            Stage::Ended(pass, examined, until) if examined.rewritten.is_none() => {
+                change(ctx, builder, ReclaimChange::Examined(pass.origin, examined.through));
+                Stage::Resting(Pass { next: examined.next, ..pass }, until)
+            }
+            stage => stage,
+        };
+    }
+
+    /// The object that is to be committed in this origin's stream, if any.
+    pub fn rewrite_of(&self, origin: Origin) -> Option<&Upload> {
+        let Stage::Ended(pass, examined, _) = &self.stage else { return None };
+        examined.rewritten.as_ref().filter(|_| pass.origin == origin).map(|it| &it.upload)
+    }
+
+    /// To be called as that object is committed.
+    pub fn record_commit(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        let Stage::Ended(pass, examined, _) = &mut self.stage else { return };
+        let Some(Rewritten { superseded, .. }) = examined.rewritten.take() else { return };
+        reached!("a rewritten object was committed");
+        let names = superseded.into_iter().map(|name| (pass.origin, name));
+        change(ctx, builder, ReclaimChange::Superseded(names.collect()));
+    }
+
+    /// To be called as a replacement of lost records is committed. That changes the tree, and may have dead entries.
+    pub fn record_repair(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        origin: Origin,
+        newest: Epoch,
+    ) {
+        self.give_up();
+        if builder.state.reclaims.unexamined.contains_key(&origin) {
+            change(ctx, builder, ReclaimChange::Repaired(origin, newest));
+        }
+    }
+
+    /// Ends the pass, with any job or rewrite. The next one looks at those objects again.
+    pub fn give_up(&mut self) {
+        self.stage = Stage::Idle;
+    }
+
+    pub fn handle_answer(&mut self, ctx: &NodeContext, id: u64, point: BackupPoint) {
+        if let Stage::AwaitingBackup(_, wait) = &mut self.stage {
+            wait.handle_answer(ctx, id, point);
+        }
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        matches!(self.stage, Stage::Running(_, awaited, _) if awaited == ticket)
+    }
+
+    pub fn handle_outcome(&mut self, ctx: &NodeContext, outcome: BucketOutcome) {
+        if let (Stage::Running(pass, _, began), BucketOutcome::Examined(examined)) =
+            (std::mem::take(&mut self.stage), outcome)
+        {
+            let rest = ctx.setup.tuning.upload_after / OBJECTS_PER_INTERVAL * examined.objects;
+            self.stage = Stage::Ended(pass, examined, ctx.now + rest.max(ctx.now - began));
+        }
+    }
+}
+
+impl Pass {
+    fn begin_job(self, ctx: &mut NodeContext, builder: &RecordBuilder) -> Stage {
+        let stream = Stream { lane: builder.stream.lane, origin: self.origin };
+        let unexamined = builder.state.reclaims.unexamined.get(&self.origin);
+        let epochs = unexamined.and_then(|it| it.earlier.within(0..=self.rules.last_epoch(stream).0).next());
+        let Some(epochs) = epochs else {
+            return match ctx.setup.cluster.origins().find(|origin| *origin > self.origin) {
+                Some(origin) => Stage::Resting(Self { origin, next: 0, ..self }, ctx.now),
+                None => Stage::Idle,
+            };
+        };
+        // Only a listing leads to the objects before an accepted loss, so those stay as they are.
+        let lost = ctx.store.accepted_losses(stream).last().map_or(0, |records| *records.end());
+        let from = self.next.max(lost.max(ctx.store.trim(stream).index()) + 1);
+        let after = epochs.start().checked_sub(1).map_or(Stamp::ZERO, |it| Stamp::end_of(Epoch(it)));
+        let examination = Examination {
+            rules: self.rules.clone(),
+            seek: Seek { from, after, ..Seek::default() },
+            last_epoch: Epoch(*epochs.end()),
+            max_span_ms: (ctx.setup.tuning.upload_after * INTERVALS_PER_OBJECT).as_millis() as u64,
+            id: ctx.random.u64(..),
+        };
+        Stage::Running(self, ctx.store.examine(stream, examination), ctx.now)
+    }
+}
+
+fn has_work(ctx: &NodeContext, builder: &RecordBuilder) -> bool {
+    let has_work = |(origin, cutoffs): (&Origin, _)| {
+        let last_epoch =
+            ctx.store.last_droppable_epoch(Stream { lane: builder.stream.lane, origin: *origin });
+        builder.state.reclaims.has_work(*origin, cutoffs, last_epoch)
+    };
+    builder.state.retention.cutoffs.iter().any(has_work)
+        && tracks_topics_in_bucket(ctx.store.version())
+        && !has_loss(ctx, builder)
+}
+
+pub(super) fn has_loss(ctx: &NodeContext, builder: &RecordBuilder) -> bool {
+    RangeMap::has_loss_in_bucket(ctx) || builder.state.lost_in_bucket.values().any(|lost| !lost.is_empty())
+}
+
+/// The job goes by the committed archive, which must have every replacement that the draft has.
+fn may_begin_job(ctx: &NodeContext, builder: &RecordBuilder, origin: Origin) -> bool {
+    let committed = ctx.store.archive(Stream { lane: builder.stream.lane, origin });
+    builder.state.archives.get(&origin).map(|it| it.id()) == committed.map(|it| it.id())
+        && builder.state.reclaims.superseded.len() < MAX_SUPERSEDED
+}
+
+fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: ReclaimChange) {
+    builder.change(ctx, Change::Reclaim(Box::new(change)));
+}
