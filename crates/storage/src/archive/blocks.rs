@@ -11,6 +11,9 @@ use sennit_wire::{OpenReservation, Record, Selection, Shard, Stamp, StreamState,
 
 use crate::format::pack::{Block, PackOutput, Section};
 
+/// The format that first has sorted blocks.
+pub(crate) const SORTED_SINCE: u32 = 8;
+
 /// A block is read with one request, so this sets how fast one stream replays from a distant bucket.
 pub(crate) const MIN_BLOCK_BYTES: usize = 2 << 20;
 
@@ -66,7 +69,6 @@ impl BlockFormat {
             blocks.push((*rows[rows.len() - 1].stream_state(), section));
             layouts.push(layout);
         }
-        // An older release can then read the directory.
         if layouts.iter().all(Option::is_none) {
             layouts.clear();
         }

@@ -41,11 +41,11 @@ use std::ops::RangeInclusive;
 
 use sennit_wire::{
     Generation, Index, Lane, OpenReservation, Origin, Position, Record, RegionUuid, Schema, Selection, Shard,
-    ShardStamps, Stamp, Stream, StreamState, TopicId, Trailing, Wire,
+    ShardStamps, Stamp, Stream, StreamState, TopicId, Wire,
 };
 
 use self::blocks::SortedBlock;
-pub(crate) use self::blocks::{BlockFormat, MAX_BLOCK_BYTES};
+pub(crate) use self::blocks::{BlockFormat, MAX_BLOCK_BYTES, SORTED_SINCE};
 pub use self::bucket::{Bucket, FileIdentity, MemoryBucket, NAMES_PER_PAGE};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob, BucketQueue};
@@ -59,7 +59,7 @@ pub use self::writer::{
     MAX_OBJECT_BYTES, Publication, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
 use crate::counted::ListedSize;
-use crate::format::pack::Section;
+use crate::format::pack::{PackOutput, Section};
 use crate::{RangeSet, Trim};
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
@@ -131,12 +131,27 @@ struct ObjectDirectory {
     open_reservations: Vec<OpenReservation>,
     is_replacement: bool,
     /// One for each block, or none if all are plain.
-    layouts: Trailing<Vec<Option<SortedBlock>>>,
+    #[wire(since = 8)]
+    layouts: Vec<Option<SortedBlock>>,
 }
 
 impl ObjectDirectory {
+    /// It has a version label only if it needs one, so that an older release can read it otherwise.
+    fn put(&self, output: &mut PackOutput) -> Section {
+        output.put(&if self.layouts.is_empty() {
+            self.to_bytes()
+        } else {
+            self.to_versioned_bytes(SORTED_SINCE)
+        })
+    }
+
+    /// The object's, if it is intact within `bytes`, which were read at `offset`.
+    fn open(object: &Object, offset: u64, bytes: &[u8]) -> Option<Self> {
+        Self::from_versioned_bytes(object.directory.open(offset, bytes)?.into_owned().into()).ok()
+    }
+
     fn layout(&self, block: usize) -> Option<&SortedBlock> {
-        self.layouts.0.get(block)?.as_ref()
+        self.layouts.get(block)?.as_ref()
     }
 }
 

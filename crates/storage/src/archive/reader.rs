@@ -17,7 +17,6 @@ use super::partial::{PartialAnswer, is_partial};
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
 use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, records_named, sortable};
 use crate::counted::ListedSize;
-use crate::format::pack::Section;
 use crate::query::page_through;
 use crate::ranges::RangeSet;
 use crate::{Answer, Query, Trim, TrimLimit, Want};
@@ -363,7 +362,7 @@ impl ArchiveReader {
             if let Some(bytes) = unless_lost(bucket.get(&path, None))?
                 && let Some(object) =
                     read_trailer(&bytes).filter(|it| self.archive.is_in_its_log(it.end.position))
-                && let Some(directory) = object.directory.value::<ObjectDirectory>(0, &bytes)
+                && let Some(directory) = ObjectDirectory::open(&object, 0, &bytes)
                 && directory.blocks.iter().all(|(_, block)| block.open(0, &bytes).is_some())
             {
                 return Ok(Some((object, directory)));
@@ -439,29 +438,23 @@ impl ArchiveReader {
 
     fn directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<Arc<ObjectDirectory>> {
         self.cache.directories.get((object.id, object.directory.offset, 0), || {
-            let directory: ObjectDirectory = self.load(bucket, object, &object.directory)?;
-            let layouts: usize = directory.layouts.0.iter().flatten().map(SortedBlock::bytes).sum();
+            let directory = self.load_directory(bucket, object)?;
+            let layouts: usize = directory.layouts.iter().flatten().map(SortedBlock::bytes).sum();
             let lists = size_of_val(&directory.earlier[..]) + size_of_val(&directory.blocks[..]);
             let bytes = size_of::<ObjectDirectory>() + lists + layouts + 48 * directory.newest.0.len();
             Ok((directory, bytes as u64))
         })
     }
 
-    fn load<T: sennit_wire::Wire>(
-        &self,
-        bucket: &dyn Bucket,
-        object: &Object,
-        fragment: &Section,
-    ) -> io::Result<T> {
+    fn load_directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<ObjectDirectory> {
         let path = self.folder.path_of(self.stream, object);
-        fragment
-            .value(fragment.offset, &bucket.get(&path, Some(fragment.range()))?)
-            .ok_or_else(|| damaged(&path))
+        let bytes = bucket.get(&path, Some(object.directory.range()))?;
+        ObjectDirectory::open(object, object.directory.offset, &bytes).ok_or_else(|| damaged(&path))
     }
 
     /// Whether this node can read an object that another has uploaded.
     pub(super) fn check(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<()> {
-        self.load::<ObjectDirectory>(bucket, object, &object.directory).map(drop)
+        self.load_directory(bucket, object).map(drop)
     }
 
     /// Reads the records' objects from the bucket, and uses nothing that an earlier call has cached. It stops early after about an object's

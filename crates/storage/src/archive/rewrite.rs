@@ -10,7 +10,7 @@
 use std::io;
 use std::sync::Arc;
 
-use sennit_wire::{Epoch, Index, Record, Seek, Stamp, Trailing, rebundle, split_at_closing};
+use sennit_wire::{Epoch, Index, Record, Seek, Stamp, rebundle, split_at_closing};
 
 use super::blocks::ShardPart;
 use super::pages::OpenObject;
@@ -229,7 +229,7 @@ impl Examiner<'_> {
             is_replacement: newest.is_none(),
             newest: newest.unwrap_or_else(|| NewestEntries::of(&rows)),
             open_reservations: rows[rows.len() - 1].header().open_reservations.clone(),
-            layouts: Trailing(layouts),
+            layouts,
         };
         let children = earlier.split_off(roots_to_keep(&earlier, last.last()));
         let subtree_size =

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Epoch, Index, Lane, Position, Record, Rope, Stream, Trailing, Wire, bundle, checksum, split_at_closing,
+    Epoch, Index, Lane, Position, Record, Rope, Stream, Wire, bundle, checksum, split_at_closing,
 };
 
 use super::reader::{is_loss, unless_lost};
@@ -55,7 +55,7 @@ pub fn upload(
         newest: own,
         open_reservations: last.open_reservations.clone(),
         is_replacement: first <= archive.index(),
-        layouts: Trailing(layouts),
+        layouts,
     };
     let (earlier, total) = if directory.is_replacement {
         let (passed, cut_into) = reader.objects_before(bucket, first)?;
@@ -94,7 +94,7 @@ pub(super) fn put_object(
     directory: &ObjectDirectory,
     mut output: PackOutput,
 ) -> io::Result<Object> {
-    let object = Object { directory: output.put(&directory.to_bytes()), ..object };
+    let object = Object { directory: directory.put(&mut output), ..object };
     let trailer = checksummed(object.to_bytes());
     output.bytes.extend_from_slice(&trailer);
     output.bytes.extend_from_slice(&(trailer.len() as u32).to_le_bytes());

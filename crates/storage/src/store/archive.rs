@@ -18,8 +18,8 @@ use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
     Archive, ArchiveReader, BlockFormat, BucketDone, BucketJob, Examination, Examined, Expectation, Lost,
-    MAX_BLOCK_BYTES, Marker, Object, ObjectCache, Publication, RegionFolder, Standing, Sweep, Unlisted,
-    Unreadable, Upload, Verified,
+    MAX_BLOCK_BYTES, Marker, Object, ObjectCache, Publication, RegionFolder, SORTED_SINCE, Standing, Sweep,
+    Unlisted, Unreadable, Upload, Verified,
 };
 use crate::counted::ListedSize;
 use crate::job::read::ReadSnapshot;
@@ -28,9 +28,6 @@ use crate::{Answer, Found, Options, Query, Ticket, TrimLimit};
 
 /// With this many jobs out, as when the bucket hangs, no more are begun for readers or for retention.
 const MAX_JOBS: usize = 256;
-
-/// The format that first has sorted blocks.
-const SORTED_SINCE: u32 = 8;
 
 /// A node makes its blocks small enough for its cache to hold about this many.
 const CACHED_BLOCKS: usize = 8;
