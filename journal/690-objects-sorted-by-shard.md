@@ -30,7 +30,4 @@ The layout and its code are the pack's. The object's directory gains each block'
 
 - A page that begins amid a bundle's entries needs the whole block, since the bundle's places count every shard's entries. That happens once for a reader that moves from a disk to the bucket.
 - Shards with under 16 KiB in a block share a frame, so a reader of one of those downloads up to that much.
-- **Kafka's search by time still reads a partition as far as its answer,** though no longer its neighbours. It goes by producers' timestamps, which no server reads.
-  The design: the uploader, which already expands every chunk, notes each shard's latest timestamp in the block's list, and cumulatively in the directory. A seek by that is then one descent of the tree.
-  It needs the entry's envelope in `wire`, and a new condition in `Seek`.
 - A search for an offset still guesses by interpolation over the whole lane, and so may probe the bucket for an answer that is on the disks.

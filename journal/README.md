@@ -230,6 +230,7 @@ Older entries use earlier words:
 | 505 | [What a bucket's checks can notice for their price](505-what-a-bucket-can-notice-for-its-price.md) | In use |
 | 690 | [Objects are sorted by shard](690-objects-sorted-by-shard.md) | In use |
 | 691 | [Objects that are mostly dead are rewritten](691-rewriting-objects.md) | In use |
+| 692 | [A topic's lead bounds a search by timestamp](692-a-topics-lead.md) | In use |
 
 ## Topics, groups and snapshots
 

@@ -1,7 +1,7 @@
 //! Finds a partition's first record whose timestamp, as a fetch gives it, is some time or later.
 //!
-//! Any record can have any timestamp, and the store indexes none. So a broker reads a partition when it is first asked,
-//! as far as the answer, and keeps the latest time of each **stretch** of records. Later searches read only a stretch
+//! Any record can have any timestamp. Servers bound only those in the bucket, which lets a search begin near its answer.
+//! From there a broker reads the partition as far as the answer, and keeps the latest time of each **stretch** of records. Later searches read only a stretch
 //! that is late enough, or what is new. The index is a cache, and a search that is abandoned leaves its progress there.
 
 use std::collections::{HashMap, VecDeque};
@@ -105,6 +105,12 @@ impl Numbered {
 }
 
 impl Index {
+    /// Whether it has the record at this offset, or ends just before that.
+    fn adjoins(&self, offset: u64) -> bool {
+        let ends = self.stretches.front().zip(self.stretches.back());
+        ends.is_some_and(|(first, last)| (first.offsets.start..=last.offsets.end).contains(&offset))
+    }
+
     fn add(&mut self, Numbered { offsets, entry, .. }: &Numbered, first: u64) {
         if self.stretches.back().is_none_or(|last| last.bytes >= STRETCH_BYTES) {
             // It takes in any lost records before this one, so that later searches meet those too.
@@ -124,16 +130,21 @@ impl Search<'_> {
         let oldest = self.source.oldest_offset(self.session).await?;
         let first = self.session.offsets(self.source.sets()).await?.first;
         self.drop_outdated(index, first).await?;
+        let skipped = self.session.offset_before_timestamp(self.source.sets(), self.ms.max(0) as u64).await?;
+        let start = skipped.map_or(first, |offset| offset.max(first));
+        if !index.adjoins(start) {
+            *index = Index::default();
+        }
         // The few records among gaps are not indexed, since their offsets can change.
         let late = index.stretches.iter().filter(|stretch| stretch.latest_ms >= self.ms);
-        let indexed = late.map(|stretch| stretch.offsets.start.max(first)..stretch.offsets.end);
+        let indexed = late.map(|stretch| stretch.offsets.start.max(start)..stretch.offsets.end);
         for offsets in std::iter::once(oldest..first).chain(indexed).filter(|it| !it.is_empty()) {
             if let Some(found) = self.scan(offsets, |_| {}).await? {
                 return Ok(Some(found));
             }
         }
-        let unread = index.stretches.back().map_or(first, |last| last.offsets.end);
-        self.scan(unread..u64::MAX, |record| index.add(record, first)).await
+        let unread = index.stretches.back().map_or(start, |last| last.offsets.end);
+        self.scan(unread..u64::MAX, |record| index.add(record, start)).await
     }
 
     /// A lane that is overruled gives its last offsets to other records.

@@ -61,6 +61,7 @@ pub struct Counting {
     pub finds_following: bool,
     /// The first entry read that is above `at`.
     pub following: Option<Following>,
+    pub timestamps: crate::TimestampBound,
 }
 
 /// The entry that follows a place.

@@ -1,7 +1,7 @@
 //! Between a head and the other nodes, about what it puts in the bucket.
 
 use sennit_storage::{Archive, Marker, Object, Upload};
-use sennit_wire::{Epoch, EpochVector, Index, Lane, Stream, Wire};
+use sennit_wire::{Epoch, EpochVector, Index, Lane, Stream, TimestampLeads, Wire};
 
 #[derive(Clone, Debug, Wire)]
 pub enum ArchiveMessage {
@@ -71,6 +71,6 @@ pub struct UploadRequest {
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum UploadProgress {
     Working,
-    Uploaded(Box<Upload>),
+    Uploaded(Box<Upload>, TimestampLeads),
     Failed,
 }

@@ -7,7 +7,7 @@ use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
     Anchor, Append, Decoder, Epoch, Index, Lane, Layout, Malformed, Numbering, Origin, OverrulePlace,
     Position, Principal, ProducerBatch, Receipt, Record, RegionSettings, RegionUuid, Split, Splits, Stamp,
-    TopicId, Wire,
+    TimestampLeads, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -173,6 +173,9 @@ pub(crate) enum Change {
     TopicsBegin(Origin, Vec<TopicId>, Index),
     #[wire(tag = 85, since = 8)]
     Reclaim(Box<ReclaimChange>),
+    /// Of this origin's stream, as far as that is in the bucket.
+    #[wire(tag = 86, since = 8)]
+    TimestampLeads(Origin, TimestampLeads),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -347,6 +350,9 @@ impl LaneState {
             Change::Undo(change) => self.apply_to_undo(change),
             Change::TopicsBegin(origin, topics, first) => {
                 self.archives.entry(origin).or_default().record_beginnings(topics, first)
+            }
+            Change::TimestampLeads(origin, leads) => {
+                self.archives.entry(origin).or_default().raise_leads(leads)
             }
             Change::Swept(swept) => self.swept = *swept,
             Change::ShardCount(topic, shards) => {

@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use sennit_wire::{BucketRequests, Index, Lane, Record, Stream};
+use sennit_wire::{BucketRequests, Index, Lane, Record, Stream, TimestampLeads, timestamp_leads};
 
 use super::marker::write_marker;
 use super::standing::exists;
@@ -63,7 +63,7 @@ pub(crate) enum Product {
     Answer(Answer),
     Trim(Trim),
     Samples(Vec<Object>),
-    Upload(Upload),
+    Upload(Upload, TimestampLeads),
     Verified(Verified),
     Surveyed(Standing),
     Swept(Sweep),
@@ -142,7 +142,8 @@ impl Task {
             Self::Sample(reader, trimmed) => reader.sample(bucket, trimmed).map(Product::Samples),
             Self::Upload { reader, id, first, records } => {
                 marker.expect(bucket, folder, known)?;
-                upload(bucket, &reader, id, first, &records).map(Product::Upload)
+                upload(bucket, &reader, id, first, &records)
+                    .map(|it| Product::Upload(it, timestamp_leads(&records)))
             }
             Self::UploadPartial(reader, lost, records) => {
                 marker.expect(bucket, folder, known)?;

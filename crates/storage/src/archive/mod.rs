@@ -41,7 +41,7 @@ use std::ops::RangeInclusive;
 
 use sennit_wire::{
     Generation, Index, Lane, OpenReservation, Origin, Position, Record, RegionUuid, Schema, Selection, Shard,
-    ShardStamps, Stamp, Stream, StreamState, TopicId, Wire,
+    ShardStamps, Stamp, Stream, StreamState, TimestampBound, TimestampLeads, TopicId, Wire,
 };
 
 use self::blocks::SortedBlock;
@@ -87,6 +87,9 @@ pub struct Archive {
     /// No record before this one has an entry of the topic. So a reader of a young topic needs none of the older objects.
     #[wire(since = 8)]
     beginnings: BTreeMap<TopicId, Index>,
+    /// For every topic that began in an object of format 8 or later, even if its lead is zero.
+    #[wire(since = 8)]
+    leads: TimestampLeads,
 }
 
 /// Each shard's newest entry, in an archive or in some first objects of one.
@@ -284,7 +287,34 @@ impl Archive {
     }
 
     pub fn record_beginnings(&mut self, topics: Vec<TopicId>, first: Index) {
-        self.beginnings.extend(topics.into_iter().map(|topic| (topic, first)));
+        self.beginnings.extend(topics.iter().map(|topic| (*topic, first)));
+        self.leads.extend(topics.into_iter().map(|topic| (topic, 0)));
+    }
+
+    /// Those of an object's leads that are news.
+    pub fn higher_leads(&self, mut leads: TimestampLeads) -> TimestampLeads {
+        leads.retain(|topic, lead| self.leads.get(topic).is_some_and(|known| known < lead));
+        leads
+    }
+
+    pub fn raise_leads(&mut self, leads: TimestampLeads) {
+        self.leads.extend(self.higher_leads(leads));
+    }
+
+    /// For a shard whose newest entry has this stamp, in a stream that is now at `tip`.
+    pub fn timestamp_bound(&self, shard: Shard, newest: Stamp, tip: &StreamState) -> TimestampBound {
+        let known = shard.topic().and_then(|topic| self.leads.get(&topic).copied());
+        let Some(lead_ms) = known.or(self.newest.0.get(shard).is_none().then_some(0)) else {
+            return TimestampBound::default();
+        };
+        let (end, peak_ms) = (self.end(), StreamState { wall_ms: 0, ..*tip }.latest_ms());
+        let through_ms = match () {
+            () if newest <= Stamp::end_of(end.closed) => u64::MAX,
+            // Times may have gone back since the last object.
+            () if peak_ms >= end.wall_ms => 0,
+            () => end.wall_ms,
+        };
+        TimestampBound { lead_ms, through_ms }
     }
 
     /// No earlier record has an entry of a selected shard that is stamped above `after`.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use sennit_wire::{
     BucketReport, Damage, Index, Lane, Origin, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream,
+    TimestampBound, TimestampLeads,
 };
 
 use super::{HeldRange, Store};
@@ -106,7 +107,7 @@ pub enum BucketOutcome {
     /// Of [`Store::or_from_bucket`].
     Answer(Answer),
     /// Of [`Store::upload`].
-    Uploaded(Box<Upload>),
+    Uploaded(Box<Upload>, TimestampLeads),
     /// Of [`Store::verify_archive`].
     Verified(Verified),
     /// Of [`Store::survey`], [`Store::check_upload`] or [`Store::publish`]. The last two have succeeded only if the
@@ -188,6 +189,11 @@ impl Store {
     /// The last record that the lane has put in the bucket, or zero. It has put or trimmed all before it too.
     pub fn archived(&self, stream: Stream) -> Index {
         self.archive(stream).map_or(0, Archive::index)
+    }
+
+    /// For a shard whose newest entry has this stamp. It says nothing of entries that have yet to be uploaded.
+    pub fn timestamp_bound(&self, stream: Stream, shard: Shard, newest: Stamp) -> TimestampBound {
+        self.archive(stream).unwrap_or(&Archive::default()).timestamp_bound(shard, newest, self.tip(stream))
     }
 
     /// Whether the seek begins in the bucket.
@@ -591,7 +597,7 @@ impl Store {
                 self.archives.streams.get_mut(&stream)?.partial.entry(source).or_default().insert(lost);
                 return None;
             }
-            (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
+            (_, Ok(Product::Upload(upload, leads))) => BucketOutcome::Uploaded(Box::new(upload), leads),
             (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
             (_, Ok(Product::Swept(rest))) => BucketOutcome::Swept(Box::new(rest)),
             (_, Ok(Product::Examined(examined))) => BucketOutcome::Examined(Box::new(examined)),

@@ -1,8 +1,8 @@
 //! Nothing that is on the disks waits for the bucket.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use sennit::{Client, Start, Topic, Until};
+use sennit::{Client, RichEntry, Start, Topic, Until};
 use sennit_sim::{BucketFault, Process, Shape, World};
 use sennit_wire::{Lane, Origin, Stream};
 
@@ -107,4 +107,38 @@ fn a_bookmark_on_the_disks_does_not_queue_behind_replays_from_the_bucket() {
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
     assert_eq!(world.reading(reader).delivered, appends);
     assert!(world.now() - began < SECOND / 10, "it took {:?}", world.now() - began);
+}
+
+/// BUG-4344.
+#[test]
+fn a_search_by_timestamp_begins_near_its_answer_and_never_after_it() {
+    let (mut world, process, old) = evicted_world();
+    let append = |world: &mut World, lead_ms: i64| {
+        let topic = old.clone();
+        run(world, &process, async move |client| {
+            let session = client.session();
+            session.append(&topic, "now").await.unwrap();
+            let mut reader = session.read([&topic], Start::Last(1), Until::End).await.unwrap();
+            let now = reader.next().await.unwrap().unwrap().time().duration_since(UNIX_EPOCH).unwrap();
+            let timestamp_ms = now.as_millis() as i64 + lead_ms;
+            let entry = RichEntry { timestamp_ms: Some(timestamp_ms), ..RichEntry::<&str>::default() };
+            let stamp = session.append(&topic, entry).await.unwrap();
+            (session.offset_of([&topic], stamp).await.unwrap().unwrap(), timestamp_ms as u64)
+        })
+    };
+    let start_for = |world: &mut World, ms| {
+        let sets = vec![(&old).into()];
+        run(world, &process, async move |client| {
+            client.session().offset_before_timestamp(sets, ms).await.unwrap().unwrap()
+        })
+    };
+    for lead_ms in [0, 60_000] {
+        let (offset, ms) = append(&mut world, lead_ms);
+        // At first it is not in the bucket.
+        for count in [0, 30] {
+            fill(&mut world, &process, &old, count);
+            let start = start_for(&mut world, ms);
+            assert!((offset - 15..=offset).contains(&start), "it begins at {start}, for {offset}");
+        }
+    }
 }

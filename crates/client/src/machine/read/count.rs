@@ -37,6 +37,8 @@ pub struct Counted {
     pub last_dropped: StreamState,
     /// The next entry, if that was asked for.
     pub following: PerOrigin<sennit_wire::Following>,
+    /// For all of the shard's streams.
+    pub timestamps: Option<sennit_wire::TimestampBound>,
 }
 
 /// Gives an answer for each shard and place, in order. The places must not be beyond the region's end.
@@ -172,6 +174,8 @@ impl CountEntries {
                 {
                     self.counted[row].last_dropped = *last_dropped;
                 }
+                let known = &mut self.counted[row].timestamps;
+                *known = Some(known.map_or(counting.timestamps, |it| it.and(counting.timestamps)));
                 let unfinished = self.conclude(Scan { stream: question.stream, row, counting });
                 self.unfinished.extend(unfinished);
             }

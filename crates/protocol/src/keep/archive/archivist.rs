@@ -15,7 +15,7 @@ use sennit_storage::{
 };
 use sennit_wire::{
     Damage, Epoch, EpochVector, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stamp, Stream,
-    StreamState, Time, Wire,
+    StreamState, Time, TimestampLeads, Wire,
 };
 
 use super::cost::{MANIFESTS_PER_INTERVAL, poll_scale};
@@ -77,6 +77,8 @@ struct StreamUploads {
     was_replacing: bool,
     /// The object that is being checked, if that is the reclaimer's.
     rewrite: Option<Object>,
+    /// Those of the last object that was uploaded.
+    leads: TimestampLeads,
 }
 
 enum ArchiveStage {
@@ -288,7 +290,8 @@ impl Archivist {
         match progress {
             _ if request.id != id => {}
             UploadProgress::Working => *heard = now,
-            UploadProgress::Uploaded(upload) => {
+            UploadProgress::Uploaded(upload, leads) => {
+                uploads.leads = leads;
                 let mut poll = Poll::default();
                 poll.record(*node, Sighting::Found);
                 poll.ask_if_due(ctx, stream, upload.object);
@@ -358,6 +361,7 @@ impl StreamUploads {
             has_failed: false,
             was_replacing: false,
             rewrite: None,
+            leads: TimestampLeads::new(),
         }
     }
 
@@ -408,6 +412,10 @@ impl StreamUploads {
             builder.change(ctx, Change::TopicsBegin(origin, topics, object.first));
         }
         builder.change(ctx, Change::Archive(origin, upload));
+        let leads = builder.state.archives[&origin].higher_leads(std::mem::take(&mut self.leads));
+        if !leads.is_empty() {
+            builder.change(ctx, Change::TimestampLeads(origin, leads));
+        }
         if self.was_replacing {
             reached!("a lost object was replaced");
             reclaimer.record_repair(ctx, builder, origin, object.end.newest_entry);

@@ -130,11 +130,11 @@ impl Uploader {
         let is_awaiting =
             |upload: &&mut PendingUpload| matches!(upload.stage, UploadStage::Sending(it) if it == ticket);
         let upload = self.uploads.values_mut().find(is_awaiting)?;
-        let BucketOutcome::Uploaded(uploaded) = outcome else {
+        let BucketOutcome::Uploaded(uploaded, leads) = outcome else {
             upload.end(ctx, UploadProgress::Failed);
             return None;
         };
-        upload.end(ctx, UploadProgress::Uploaded(uploaded.clone()));
+        upload.end(ctx, UploadProgress::Uploaded(uploaded.clone(), leads.clone()));
         Some((upload.request.stream, uploaded.object))
     }
 }

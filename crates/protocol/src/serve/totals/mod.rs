@@ -227,6 +227,7 @@ fn begin(
         goal,
         total: total.entries,
         may_have_uncounted,
+        timestamps: ctx.store.timestamp_bound(stream, shard, newest),
         ..Counting::default()
     }
 }
