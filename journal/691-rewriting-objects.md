@@ -31,6 +31,7 @@ that is left leads to more records than all the later ones. It weighs them by re
 |---|---|
 | A region that is down or cut off | Only epochs that every living region has admitted are freed (T7). The rest stay noted. Retiring the region frees them. |
 | A new region | It gets tombstones from the bucket as it would from a pack. |
+| A trim in a cluster of several regions | Its entries stay. See below. |
 | A trim's hold | Held entries stay, and the end of the hold notes their epochs again. |
 | A restore | It waits as above. With `--accept-loss` the cut can fall earlier, and those shards are then named as overtaken. A restored cluster examines everything once. |
 | A loss in the bucket | Nothing is rewritten, and no superseded object is deleted, until it is repaired. A repair notes its stream's epochs again. |
@@ -39,6 +40,16 @@ that is left leads to more records than all the later ones. It weighs them by re
 | A split | A lane counts as backed up for the epochs before its first. |
 | A full folder | A rewrite needs room, and fails until the next pass. Only a trim frees a full folder. |
 | Objects from before format 8 | They are downloaded to be weighed, if their directory allows that anything in them is dead. |
+
+## Trims in several regions
+
+The first version dropped whatever compaction would, and 144 seeds passed. The script of [BUG-3786](bug-3786-a-restore-moved-offsets.md) then failed. A region erases a trimmed entry from its disks if no kept entry comes before it *in its own order*.
+But a restore makes every region from one bucket, and in another's order that entry may follow a kept one, whose offset then moved. So with several regions, a rewrite leaves trimmed entries until they expire or their topic is deleted.
+
+There are two ways to free them, and neither is built.
+
+- Drop an entry only if every kept entry of its shard depends on it. That needs the other origins' cutoffs, which a stagger puts in other lanes, and their old dependencies.
+- Leave a tombstone for each entry, as a page does for held ones, so that they can still be counted. `Tombstone::regions` would need a flag for that, and compaction, pages and `mended_by` must not join them. This is the better one, and `erase` needs it.
 
 ## What is left
 

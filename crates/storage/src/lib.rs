@@ -50,8 +50,8 @@ mod writer;
 pub use archive::{
     Archive, ArchiveReader, Bucket, BucketDone, BucketJob, BucketQueue, Examination, Examined, Expectation,
     FileIdentity, Lost, MAX_OBJECT_BYTES, Marker, MemoryBucket, NAMES_PER_PAGE, Object, Publication,
-    RegionFolder, Rewritten, Standing, Sweep, Swept, Unlisted, Upload, Verified, claim, read_cutoffs,
-    read_cutoffs_after, read_manifest, upload,
+    RegionFolder, Rewritten, Standing, Sweep, Swept, Unlisted, Upload, Verified, claim, describe_objects,
+    read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
 pub use counted::CountedBytes;
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};

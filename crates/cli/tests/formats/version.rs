@@ -168,7 +168,9 @@ fn a_variant_may_be_added_renamed_or_moved_but_not_changed_or_deleted() {
 /// The structure of all that a node stores, of a token, and of the handshake.
 pub fn schema(format: u32) -> String {
     let text = Schema::text_at(format, |schema| {
-        describe_unversioned(schema);
+        sennit_storage::describe_format(schema);
+        sennit_storage::describe_objects(schema);
+        describe_other_unversioned(schema);
         stored::describe(schema);
     });
     format!("{format}\n{text}")
@@ -176,6 +178,10 @@ pub fn schema(format: u32) -> String {
 
 fn describe_unversioned(schema: &mut Schema) {
     sennit_storage::describe_format(schema);
+    describe_other_unversioned(schema);
+}
+
+fn describe_other_unversioned(schema: &mut Schema) {
     stored::describe_unversioned(schema);
     <(Header, TopicDefinition)>::describe(schema);
     <(Hello, Greeting)>::describe(schema);

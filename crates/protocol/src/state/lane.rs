@@ -356,6 +356,7 @@ impl LaneState {
             }
             Change::Swept(swept) => self.swept = *swept,
             Change::ShardCount(topic, shards) => {
+                self.reclaims.follow_deletion(topic, ShardCount(shards).deleted_shards(), &self.retention);
                 self.deleted_shards += self.shard_counts.raise(topic, ShardCount(shards))
             }
             Change::Unscrubbed(origin, records) => drop(self.unscrubbed.insert(origin, records)),

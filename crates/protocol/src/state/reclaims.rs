@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::RangeSet;
-use sennit_wire::{Cutoffs, Epoch, Origin, Shard, Stamp, Wire};
+use sennit_wire::{Cutoffs, Epoch, Origin, Shard, Stamp, TopicId, Wire};
 
 use super::{RetentionChange, RetentionState};
 
@@ -82,6 +82,16 @@ impl Reclaims {
             if from < to {
                 let is_whole = from == Stamp::end_of(from.epoch());
                 add(&mut unexamined.later, Epoch(from.epoch().0 + u64::from(is_whole)), to.epoch());
+            }
+        }
+    }
+
+    /// What trims had taken of a topic may have been kept until its deletion.
+    pub fn follow_deletion(&mut self, topic: TopicId, shards: u32, retention: &RetentionState) {
+        for (origin, cutoffs) in &retention.cutoffs {
+            let trimmed = (0..shards).filter_map(|number| cutoffs.shards.get(topic.shard(number))).max();
+            if let Some((unexamined, trimmed)) = self.unexamined.get_mut(origin).zip(trimmed) {
+                add(&mut unexamined.later, Epoch(0), trimmed.epoch());
             }
         }
     }

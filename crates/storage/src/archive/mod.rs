@@ -443,6 +443,7 @@ fn sortable(number: u64) -> String {
     format!("{number:020}")
 }
 
-pub(crate) fn describe(schema: &mut Schema) {
+/// Lists what an object is made of, apart from records and a pack's blocks. It has a version label.
+pub fn describe_objects(schema: &mut Schema) {
     ObjectDirectory::describe(schema);
 }

@@ -35,5 +35,4 @@ pub fn describe(schema: &mut Schema) {
     pack::PackDirectory::describe(schema);
     pack::PackTable::describe(schema);
     pack::PackedShard::describe(schema);
-    crate::archive::describe(schema);
 }

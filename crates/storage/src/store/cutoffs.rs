@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use sennit_wire::{Cutoffs, Epoch, EpochVector, Record, Seek, Shard, ShardStamps, Stamp, Stream};
+use sennit_wire::{Cutoffs, Epoch, EpochVector, Lane, Record, Seek, Shard, ShardStamps, Stamp, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
@@ -52,6 +52,13 @@ impl DropRules {
             None => erasable,
         };
         cutoff.min(Stamp::end_of(self.shipped[stream.origin]))
+    }
+
+    /// The rules for one lane, under the explicit trims of only the selected shards.
+    pub fn with_trims_of(mut self, lane: Lane, select: impl Fn(Shard) -> bool) -> Self {
+        self.cutoffs.retain(|stream, _| stream.lane == lane);
+        self.cutoffs.values_mut().for_each(|it| Arc::make_mut(it).shards.retain(|shard, _| select(shard)));
+        self
     }
 
     /// As [`Store::last_droppable_epoch`] was.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::{Retain, Start, Topic};
+use sennit::{Retain, Start, Topic, Until};
 use sennit_sim::{ObjectHarm, Process, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin};
 
@@ -137,6 +137,26 @@ fn an_expired_topic_leaves_the_bucket_and_then_the_region_comes_to_rest() {
     rig.world.run_for(10 * SECOND);
     assert_eq!(objects(&rig.world, EAST), before);
     rig.finish();
+}
+
+#[test]
+fn trimmed_entries_leave_the_bucket_of_a_lone_region_and_otherwise_go_with_their_topic() {
+    for regions in [&[3][..], &[3, 1]] {
+        let mut rig = Rig::new(regions, Retain::Forever).filled();
+        let people = rig.people.clone();
+        run(&mut rig.world, &rig.process, async move |client| {
+            let session = client.session();
+            let end = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
+            session.trim([&people], &end).await.unwrap();
+        });
+        if regions.len() > 1 {
+            rig.world.run_for(15 * SECOND);
+            assert!(stored_bytes(&rig.world, EAST) > 3 * KEPT_BYTES);
+            rig.delete_people();
+        }
+        rig.await_freeing();
+        rig.finish();
+    }
 }
 
 /// O19. The deletion is in the epoch lane, whose uploads lag.

@@ -334,6 +334,8 @@ fn a_refilled_bucket_is_not_restored_until_its_cut_has_the_trims_that_it_was_giv
 #[test]
 fn a_restore_brings_back_no_trimmed_entry_in_silence() {
     let mut world = World::healthy(with_bucket(Shape { trims_shards: true, ..Shape::plain(1) }));
+    // No rewrite takes the first entry out of the bucket.
+    world.drop_messages(|it| matches!(it.peer(), Some(Message::Archive(ArchiveMessage::BackupQuery { .. }))));
     append_to(&mut world, 1);
     await_uploads(&mut world);
     trim_to_the_end(&mut world, 1);
@@ -343,7 +345,8 @@ fn a_restore_brings_back_no_trimmed_entry_in_silence() {
 
     // The next trim lies beyond the cut, so a restore needs the file that has the first one alone.
     world.drop_messages(|it| {
-        matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Progress { stream: STREAM, .. })))
+        use ArchiveMessage::{BackupQuery, Progress};
+        matches!(it.peer(), Some(Message::Archive(Progress { stream: STREAM, .. } | BackupQuery { .. })))
     });
     append_to(&mut world, 0);
     trim_to_the_end(&mut world, 1);

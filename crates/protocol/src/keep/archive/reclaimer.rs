@@ -68,7 +68,7 @@ impl Reclaimer {
                 Stage::Beginning(builder.prove_leadership())
             }
             Stage::Beginning(record) if builder.has_committed(ctx, record) => Stage::AwaitingBackup(
-                Arc::new(ctx.store.drop_rules()),
+                Arc::new(drop_rules(ctx, builder)),
                 BackupWait::new(ctx, builder.stream.lane),
             ),
             Stage::AwaitingBackup(rules, mut wait) => match wait.tick(ctx) {
@@ -166,6 +166,14 @@ impl Pass {
         };
         Stage::Running(self, ctx.store.examine(stream, examination), ctx.now)
     }
+}
+
+/// A restore gives this region's trims to the others. In their orders a trimmed entry may follow one that is kept, and is then
+/// needed for that one's offset (BUG-3786). So with several regions, it stays until it expires or its topic is deleted.
+fn drop_rules(ctx: &NodeContext, builder: &RecordBuilder) -> DropRules {
+    let has_one_order = ctx.setup.cluster.regions.len() == 1;
+    let may_go = |shard| has_one_order || builder.state.shard_counts.is_deleted(shard);
+    ctx.store.drop_rules().with_trims_of(builder.stream.lane, may_go)
 }
 
 fn has_work(ctx: &NodeContext, builder: &RecordBuilder) -> bool {
