@@ -530,7 +530,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3947](bug-3947-status-vouched-for-files-that-a-node-had-not-read.md) | low | fixed | `status` was healthy before a node had read its new files |
 | [3970](bug-3970-a-running-client-misnamed-a-new-region.md) | medium | fixed | A running client called a new region `region-3` |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | **open** | A leap of a node's clock passes for a queue |
-| [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | **open** | Remote entries wait for a bucket that is down |
+| [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | fixed | Remote entries wait for a bucket that is down |
 | [3980](bug-3980-the-pacer-stayed-at-its-least-rate.md) | medium | fixed | The pacer stayed at its least rate |
 | [4000](bug-4000-a-stored-offset-named-another-record.md) | critical | fixed | A stored offset named another record after a restore, or in another region |
 | [4020](bug-4020-a-kafka-group-took-lost-commits-for-none.md) | critical | fixed | A Kafka group took lost commits for none |
@@ -566,6 +566,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4186](bug-4186-asking-for-the-last-records-of-a-short-partition-failed.md) | high | fixed | Asking for the last records of a short partition failed |
 | [4200](bug-4200-a-bare-prefix-was-given-its-whole-frame.md) | low | fixed | A bare prefix was given its whole frame |
 | [4340](bug-4340-deletions-held-back-the-backup.md) | medium | fixed | Deletions held back the backup |
+| [4341](bug-4341-replays-downloaded-their-neighbours.md) | medium | fixed | A replay downloaded its neighbours' entries |
+| [4342](bug-4342-reads-on-the-disks-queued-for-the-bucket.md) | medium | fixed | Reads of what the disks had queued for the bucket |
+| [4343](bug-4343-a-deleted-topic-stayed-in-the-bucket.md) | medium | fixed | A deleted topic stayed in the bucket for ever |
+| [4344](bug-4344-a-search-by-time-downloaded-the-topic.md) | medium | fixed | Kafka's search for a recent time downloaded the whole topic |
 | [4410](bug-4410-a-new-node-led-no-lane.md) | medium | fixed | A node that was added after a burst led no lane |
 | [4411](bug-4411-a-backlog-crawled-over-a-long-round-trip.md) | low | fixed | A backlog crawled over a round trip of 1.5 s |
 | [4412](bug-4412-a-wait-for-a-core-passed-for-a-slow-disk.md) | medium | fixed | A wait for a core passed for a slow disk, and held up a catch-up |

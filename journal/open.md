@@ -168,7 +168,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | A join waits for another region's backlog |
 | [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
-| [3972](bug-3972-copies-wait-for-a-bucket-that-is-down.md) | low | Remote entries wait for a bucket that is down |
 
 <!-- end -->
 
