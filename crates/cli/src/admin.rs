@@ -27,7 +27,7 @@ const INTRODUCTIONS: usize = 10;
 pub struct Admin {
     #[command(subcommand)]
     order: Command,
-    /// Go ahead with an order that can lose entries
+    /// Go ahead with an order that can lose entries, or cannot be undone
     #[arg(long, global = true)]
     yes: bool,
 }
@@ -50,6 +50,12 @@ enum Command {
     MarkBucket,
     /// Go on without the records that the disks or the bucket of --region have lost, and that no disk or region has. Without --yes it only names them
     AcceptLoss,
+    /// Split lanes in every region until there are so many. No node restarts, and no history is copied
+    Grow {
+        /// How many lanes are to hold the shards. They are even at the founding count times 2, 4, 8 and so on
+        #[arg(long)]
+        lanes: u16,
+    },
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
     /// Move every lane and all history off a node, without ever having fewer copies
@@ -138,19 +144,27 @@ impl Admin {
                 eprintln!("{node} is forgotten");
             }
             Command::Overrule { lane } => {
-                if !cluster.layout().has_lane(Lane(*lane)) {
-                    let epoch_lane = cluster.layout().epoch_lane();
-                    return Err(Exit::usage(format!(
-                        "there is no lane {lane}; the last is the epoch lane, {epoch_lane}"
-                    )));
-                }
                 let origin = named_region(target, &cluster)?;
+                if !cluster.layout().has_lane(Lane(*lane)) {
+                    let reports = connect(origin).await?.reports().await;
+                    let counts = reports.iter().filter_map(|(_, it)| Some(it.as_ref()?.routes.lanes.len()));
+                    let last = counts.fold(cluster.layout().lane_count(), usize::max) - 1;
+                    if usize::from(*lane) > last {
+                        let epoch_lane = cluster.layout().epoch_lane();
+                        return Err(Exit::usage(format!(
+                            "there is no lane {lane}; the last is {last}, and the epoch lane is {epoch_lane}"
+                        )));
+                    }
+                }
                 self.confirm(format!(
                     "lane {lane} will go on without the replicas that it waits for, so acknowledged entries \
                      that only they hold are lost. Bring them back instead if you can"
                 ))?;
                 connect(origin).await?.order(AdminCommand::Overrule(Lane(*lane))).await?;
                 eprintln!("lane {lane} is serving\n{}", crate::group::AFTER_A_ROLLBACK);
+            }
+            Command::Grow { lanes } => {
+                crate::grow::grow(target, *lanes, |danger| self.confirm(danger)).await?
             }
             Command::Finalize => self.finalize(target).await?,
             Command::Retire { leaving, accept_loss } => {

@@ -103,7 +103,12 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("fault", &["sennit fault split east far", "sennit fault heal", "sennit fault restart east-1 --wipe"]),
     (
         "admin",
-        &["sennit admin drain east-2", "sennit admin set --retain-age 7d", "sennit admin finalize --yes"],
+        &[
+            "sennit admin drain east-2",
+            "sennit admin set --retain-age 7d",
+            "sennit admin grow --lanes 12 --yes",
+            "sennit admin finalize --yes",
+        ],
     ),
     ("bench", &["sennit bench testing/workloads/light.toml --report report.html"]),
     ("check", &["sennit check history.jsonl"]),

@@ -173,6 +173,10 @@ impl AddNode {
         let node = provision::add_node(&target.file()?, &self.home, &self.site)?;
         let cluster = Cluster::parse(&sennit::text::read(&target.file()?)?)?;
         cluster.regions.iter().filter(|region| region.name == self.home).for_each(note_lone_node);
+        let nodes = cluster.regions.iter().filter(|it| it.name == self.home).map(|it| it.nodes.len()).sum();
+        if let Some(advice) = crate::grow::advice(cluster.layout(), cluster.lanes, &self.home, nodes) {
+            eprintln!("Unless the cluster has grown since its founding, {advice} once the node is up.");
+        }
         eprintln!(
             "Copy the new cluster file, authority.pem, tokens.toml and this node's folder to its machine."
         );

@@ -50,6 +50,11 @@ impl Status {
         let text = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
         // The exit status is an answer too, even for a reader that has stopped listening.
         let _ = writeln!(io::stdout(), "{text}");
+        if let Some(advice) =
+            crate::grow::advice_for(target.cluster()?.layout(), &status).filter(|_| !self.json)
+        {
+            let _ = writeln!(io::stderr(), "{advice}");
+        }
         if !status.nodes.iter().any(|node| node.up) {
             explain_silence(target).await?;
         }

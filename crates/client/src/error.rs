@@ -896,6 +896,8 @@ pub enum OrderError {
     NodeIsForgotten,
     #[error("one region cannot tell whether a retirement loses entries; use `sennit::retire`")]
     NeedsEveryRegion,
+    #[error("a cluster can grow to {limit} lanes at most")]
+    TooManyLanes { limit: u16 },
     #[error(transparent)]
     Settings(SettingsRefusal),
     #[error(transparent)]

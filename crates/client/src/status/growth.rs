@@ -9,6 +9,7 @@ use super::region::RegionReports;
 pub(super) fn describe(living: &[&RegionReports], status: &mut Status) {
     let asked = living.iter().flat_map(|region| region.reports()).map(|report| report.routes.wanted_lanes);
     let wanted = asked.max().unwrap_or(0);
+    status.wanted_lanes = wanted;
     for region in living.iter().filter(|region| wanted > region.layout.founding_lanes()) {
         let obstacle = obstacle(region, living, wanted);
         // A region that does not answer may have grown long ago.

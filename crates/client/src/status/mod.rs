@@ -66,6 +66,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// What is worth knowing though it leaves the cluster healthy.
     pub warnings: Vec<String>,
+    /// The most lanes that `sennit admin grow` has asked for, or zero.
+    pub wanted_lanes: u16,
     pub regions: Vec<RegionStatus>,
     pub nodes: Vec<NodeStatus>,
     pub lanes: Vec<LaneStatus>,
