@@ -44,10 +44,8 @@ fn obstacle(region: &RegionReports, living: &[&RegionReports], wanted: u16) -> O
         Some(format!("it has split its lanes, and has yet to hear that {} has", unheard.name))
     } else if let Some(other) = others.find(is_cut_off) {
         Some(format!("it waits until it can reach {}, or that is retired", other.name))
-    } else if open < wanted {
-        Some(format!("it has opened {open} of them"))
-    } else if let Some(lane) = layout.all_lanes().find(|lane| region.waiting(*lane).is_some()) {
-        Some(format!("it waits for lane {lane} to serve"))
+    } else if let Some((lane, reason)) = (0..=wanted).find_map(|it| Some((it, region.waiting(Lane(it))?))) {
+        Some(format!("it has opened {open} of them, and lane {lane} is waiting: {reason}"))
     } else if region.reports().any(|report| report.disk.full) {
         Some("it may be waiting for room on a full disk".into())
     } else {

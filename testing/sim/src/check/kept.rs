@@ -411,8 +411,11 @@ pub fn obstacle(world: &World) -> Option<String> {
             if let Some((node, _)) = { holders }.find(|(_, store)| is_stale(store)) {
                 return Some(format!("a node keeps what its lane has trimmed: n{node} of {stream:?}"));
             }
+            // X2: a region admits an origin without the lanes that the origin had yet to split into.
+            let admitted = admitted[stream.origin];
+            let has_begun = world.layout().first_epoch(stream).is_some_and(|first| first <= admitted);
             let (node, _) = stores().find(|(_, store)| {
-                store.trim(stream) != head.trim(stream) || store.tip(stream).closed < admitted[stream.origin]
+                store.trim(stream) != head.trim(stream) || (has_begun && store.tip(stream).closed < admitted)
             })?;
             Some(format!("a replica lacks entries that its lane keeps, or keeps more: n{node} of {stream:?}"))
         })

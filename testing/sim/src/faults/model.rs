@@ -68,10 +68,20 @@ impl ProtectedReplicas {
         let flipped = world.nodes_of(region).into_iter().filter(|node| flipped.contains(node));
         let mut flipped: Vec<_> = flipped.map(|node| FlippedDisk::open(world, node)).collect();
         let mut copies = BTreeSet::new();
-        for lane in world.layout().all_lanes() {
-            let has_state = |(node, cuts): &&(NodeId, Vec<Copy>)| {
-                world.checks.was_member(*node, Stream { lane, origin: region })
-                    && cuts.iter().all(|it| it.has_state(world, region, lane))
+        let has_committed = |lane| !world.checks.commits.records(Stream { lane, origin: region }).is_empty();
+        for lane in (0..).map(Lane) {
+            // A lane that is being added has a state from when it is placed, before any split puts it in the layout.
+            let is_opening = usize::from(lane.0) >= world.layout().lane_count() && !has_committed(lane);
+            let first_members = if is_opening { world.replicas(region, lane) } else { Vec::new() };
+            if is_opening && first_members.is_empty() {
+                break;
+            }
+            let has_state = |(node, cuts): &&(NodeId, Vec<Copy>)| match is_opening {
+                true => first_members.contains(node),
+                false => {
+                    world.checks.was_member(*node, Stream { lane, origin: region })
+                        && cuts.iter().all(|it| it.has_state(world, region, lane))
+                }
             };
             let protected = disks.iter().filter(has_state).map(|(node, _)| *node).collect();
             copies.insert(Copies { protected, ..Copies::default() });

@@ -195,6 +195,43 @@ fn growth_waits_out_a_cut_and_says_so() {
     assert_all_have(world, appends);
 }
 
+/// The new lane has opened in east, and then loses every member while west is still out of reach.
+#[test]
+fn a_new_lane_that_is_down_is_not_split_into() {
+    let (mut world, mut appends) = old_cluster(shape(&[12, 3]));
+    cut(&mut world, EAST, WEST);
+    order(&mut world, EAST, 3);
+    world.run_for(3 * SECOND);
+    let members = world.replicas(EAST, CHILD);
+    members.iter().for_each(|node| world.crash(*node));
+    world.run_for(5 * SECOND);
+    world.mend_all();
+    world.run_for(5 * SECOND);
+    assert_eq!(world.layout().lanes_in(EAST), 2);
+    let status = world.status();
+    assert!(status.warnings.iter().any(|it| it.contains("and lane 3 is waiting")), "{status}");
+    members.iter().for_each(|node| world.start(*node));
+    appends.extend(append_everywhere(&mut world, 100));
+    assert_eq!(world.layout().lanes_in(EAST), 3);
+    assert_all_have(world, appends);
+}
+
+#[test]
+fn growth_waits_for_room_on_full_disks() {
+    let (mut world, mut appends) = old_cluster(shape(&[3, 3]));
+    world.await_health();
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(0)));
+    world.run_for(2 * SECOND);
+    order(&mut world, WEST, 4);
+    world.run_for(5 * SECOND);
+    assert_eq!(world.layout().lanes_in(EAST), 2);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, None));
+    world.run_until("the splits", |world| [EAST, WEST].map(|it| world.layout().lanes_in(it)) == [4, 4]);
+    world.await_health();
+    appends.extend(append_everywhere(&mut world, 16));
+    assert_all_have(world, appends);
+}
+
 /// X2. Far has no stream in the new lanes, and never will.
 #[test]
 fn a_cluster_grows_beside_a_retired_region() {

@@ -16,7 +16,7 @@
 use sennit_wire::{Epoch, Lane, Layout, Origin, Split, Stream};
 
 use super::cut::RemoteAdmissions;
-use crate::context::{NodeContext, RemoteRegions};
+use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::lane::log::RecordBuilder;
 use crate::messages::LaneProgress;
 
@@ -79,7 +79,10 @@ pub(super) fn due_split(ctx: &NodeContext, builder: &RecordBuilder, lanes: &[Lan
         && !ctx.is_disk_full()
         && !RemoteRegions::is_home_closed(ctx)
         && builder.state.catalogue.unheard_lanes.is_empty();
-    (ctx.map.open_lanes() >= next && are_others_ready && is_settled && may_write).then_some(next)
+    // A child that is down would stop the region's epochs from the moment that it counted.
+    let are_children_up =
+        ctx.map.open_lanes() >= next && (1..=next).all(|lane| RangeMap::is_serving(ctx, Lane(lane)));
+    (are_children_up && are_others_ready && is_settled && may_write).then_some(next)
 }
 
 pub(super) fn split(ctx: &NodeContext, builder: &mut RecordBuilder, lanes: u16) {
