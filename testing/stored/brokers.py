@@ -194,6 +194,11 @@ def check(checker, top, told):
         c.healthy()
         for region in REGIONS:
             check_answers(c, region)
+        # Lanes that an old release wrote are split, and then give the same answers.
+        c.out(None, "admin", "grow", "--lanes", 4, "--yes")
+        c.healthy()
+        for region in REGIONS:
+            check_answers(c, region)
         check_groups(c)
         check_appends(c)
 

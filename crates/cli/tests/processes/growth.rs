@@ -20,6 +20,23 @@ async fn process_ids(rig: &Rig) -> Vec<u64> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "long; .ci/run runs it"]
+async fn grow_asks_first_never_shrinks_and_may_be_repeated() {
+    let rig = two_small_regions().await;
+    let before = process_ids(&rig).await;
+    rig.shell.run("admin grow --lanes 300 --yes").await.fails(2, "256 lanes at most");
+    rig.shell.run("admin grow --lanes 5").await.fails(2, "6 would be even");
+    for _ in 0..2 {
+        rig.shell.run("admin grow --lanes 6 --yes").await.succeeds();
+    }
+    rig.shell.run("admin grow --lanes 5 --yes").await.fails(2, "lanes never merge");
+    rig.flows(EAST, CENTRAL).await;
+    rig.shell.run("status --wait 50").await.succeeds();
+    assert_eq!(process_ids(&rig).await, before);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_region_is_added_under_load() {
     let mut rig = two_small_regions().await;
     let before = process_ids(&rig).await;

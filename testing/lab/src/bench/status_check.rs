@@ -75,7 +75,9 @@ impl RegionReader {
                     let origin = entry.origin();
                     self.newest[origin] = self.newest[origin].max(entry.stamp.epoch());
                     if origin == self.origin {
-                        self.lanes_heard[usize::from(entry.stamp.lane().0)] = Instant::now();
+                        // An added lane counts for the founding lane that it came from.
+                        let lane = layout.founding_ancestor(entry.stamp.lane());
+                        self.lanes_heard[usize::from(lane.0)] = Instant::now();
                     }
                 }
                 self.bookmark = Some(reader.bookmark());

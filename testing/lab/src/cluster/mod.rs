@@ -93,7 +93,17 @@ impl LocalCluster {
             nodes.extend(cluster.enrol(&region.name, &region.nodes)?);
         }
         cluster.launch(&nodes)?;
-        cluster.found_new_regions().map(|()| cluster)
+        cluster.found_new_regions()?;
+        cluster.plan.grown_lanes.map_or(Ok(()), |lanes| cluster.grow(lanes)).map(|()| cluster)
+    }
+
+    fn grow(&self, lanes: u16) -> Result<(), ClusterError> {
+        let mut command = std::process::Command::new(&self.plan.binary);
+        command.args(["admin", "grow", "--yes", "--lanes", &lanes.to_string()]);
+        command.env("SENNIT_CLUSTER", self.cluster_file()).envs(self.token().map(|it| ("SENNIT_TOKEN", it)));
+        let ran = command.output().at(&self.plan.binary)?;
+        let failure = || std::io::Error::other(String::from_utf8_lossy(&ran.stderr));
+        ran.status.success().then_some(()).ok_or_else(failure).at(&self.plan.dir)
     }
 
     pub fn plan(&self) -> &Plan {

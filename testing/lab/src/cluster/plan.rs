@@ -27,6 +27,8 @@ pub struct Plan {
     pub shards: u32,
     /// By default 16, or one for each shard if there are fewer.
     pub lanes: Option<u16>,
+    /// How many lanes `sennit admin grow` is to give the cluster once it has started.
+    pub grown_lanes: Option<u16>,
     /// Between any two regions that `links` does not mention.
     pub rtt: Duration,
     pub links: Vec<Link>,
@@ -69,6 +71,7 @@ impl Plan {
             nodes: 4,
             shards: 400,
             lanes: None,
+            grown_lanes: None,
             rtt: Duration::from_millis(150),
             links: Vec::new(),
             bandwidth: Bandwidth::default(),

@@ -58,6 +58,8 @@ pub struct ClusterShape {
     pub nodes: usize,
     pub shards: u32,
     pub lanes: Option<u16>,
+    /// Those are split into so many before the load begins.
+    pub grown_lanes: Option<u16>,
     #[serde(with = "humantime_serde")]
     pub rtt: Duration,
     pub link: Vec<Link>,
@@ -107,6 +109,7 @@ impl Workload {
             nodes,
             shards,
             lanes,
+            grown_lanes,
             rtt,
             link: links,
             bandwidth,
@@ -126,6 +129,7 @@ impl Workload {
             nodes,
             shards,
             lanes,
+            grown_lanes,
             rtt,
             links,
             bandwidth,
@@ -208,6 +212,7 @@ impl Default for ClusterShape {
             nodes,
             shards,
             lanes,
+            grown_lanes: None,
             rtt,
             link,
             tls,
