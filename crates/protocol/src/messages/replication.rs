@@ -94,7 +94,7 @@ pub(crate) struct AckProbe {
 
 /// A record for a follower, and the commit index. Without a record it is a keep-alive.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Replicate {
+pub struct Replicate {
     pub record: Option<Record>,
     pub committed: Index,
     /// The head's newest barrier, to be echoed.

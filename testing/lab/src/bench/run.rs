@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use sennit::{Client, ClientOptions};
 use sennit_checker::Event;
-use sennit_wire::{Cluster, Origin};
+use sennit_wire::{Cluster, Layout, Origin};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::check::{Sent, Source, Tag};
@@ -66,6 +66,12 @@ impl Run {
 
     pub fn is_loading(&self) -> bool {
         self.now_us() < self.workload.end_us()
+    }
+
+    /// Which shards share a lane. A cluster that has grown is loaded and read like one founded with as many lanes.
+    pub fn load_layout(&self) -> Layout {
+        let lanes = self.workload.cluster.grown_lanes.unwrap_or(self.cluster.lanes);
+        Cluster { lanes, ..self.cluster.clone() }.layout()
     }
 
     pub fn name_of(&self, origin: Origin) -> &str {

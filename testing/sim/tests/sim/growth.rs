@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use sennit::{AppendError, Refused, Start, Until};
-use sennit_protocol::messages::ShippingMessage;
+use sennit_protocol::messages::{ReplicationMessage, ShippingMessage};
+use sennit_protocol::stored::splits_in;
 use sennit_sim::{AppendId, Death, Party, Restores, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
@@ -391,6 +392,11 @@ fn overruled_lanes_take_back_the_split() {
         world.roll_back(&Vec::from_iter(before.into_iter().filter(|(node, _)| members.contains(node))));
         world.run_for(5 * SECOND);
         assert!(!world.status().healthy);
+        let known = splits.clone();
+        let second_splits = world.count_messages(move |it| {
+            let Some((_, ReplicationMessage::Replicate(sent))) = it.replication() else { return false };
+            sent.record.iter().flat_map(splits_in).any(|split| !known.iter().any(|it| it == split))
+        });
         world.outwait(|world| {
             world.order(EAST, AdminCommand::Overrule(lane));
             (!world.status().healthy).then(|| world.status().to_string())
@@ -400,7 +406,7 @@ fn overruled_lanes_take_back_the_split() {
         assert_eq!(renumbered.lanes[1] > numbered.lanes[1], lane == EPOCH_LANE);
         let mut appends = append_everywhere(&mut world, 16);
         appends.iter().for_each(|append| _ = world.await_append(*append).unwrap());
-        assert_eq!(*world.layout().splits(), splits);
+        assert_eq!((world.layout().splits(), second_splits.count()), (&splits, 0));
         world.grow(8);
         appends.extend(append_everywhere(&mut world, 16));
         appends.iter().for_each(|append| _ = world.await_append(*append).unwrap());

@@ -67,7 +67,7 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
         appends_per_s: peak_rate,
         atomic_share: if load.conditional { 1.0 } else { load.atomic_share },
         clients,
-        lanes: run.cluster.layout().data_lane_count(),
+        lanes: run.load_layout().data_lane_count(),
         nodes,
     };
     let least_threads = load.threads.map_or(if load.flat_out { FLAT_OUT_THREADS } else { 1 }, shared_out);
@@ -83,7 +83,7 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
             } else {
                 Tempo::Paced(Pacer::new(rate.times(1.0 / threads as f64), during_us.clone(), random.f64()))
             };
-            Flow::new(chooser.clone(), tempo, Role::Ordinary, run.cluster.layout())
+            Flow::new(chooser.clone(), tempo, Role::Ordinary, run.load_layout())
         });
         let (flows, gate) = (flows.collect(), gate.clone());
         run.spawn(&format!("load {}", run.name_of(origin)), async move |run| {
@@ -146,7 +146,7 @@ fn start_greedy(run: &Arc<Run>, gate: &Gate) -> Option<Worker> {
             run.sleep_until(during_us.start).await;
             let chooser = Chooser::new(&run.workload.load, run.cluster.shards);
             let tempo = Tempo::FlatOut { during_us, window: usize::MAX };
-            generator.drive(vec![Flow::new(chooser, tempo, Role::Greedy, run.cluster.layout())]).await;
+            generator.drive(vec![Flow::new(chooser, tempo, Role::Greedy, run.load_layout())]).await;
             generator.drain().await;
         }
     }))
@@ -173,7 +173,7 @@ pub(super) fn start_victim(run: &Arc<Run>, origin: Origin, kind: FaultKind, duri
         let pacer = Pacer::new(rate, run.now_us()..run.now_us() + 50_000, 0.0);
         let chooser = Chooser::new(&run.workload.load, run.cluster.shards).with_atomic_share(0.5);
         let role = if kind == FaultKind::PauseClient { Role::Untimed } else { Role::Doomed };
-        generator.drive(vec![Flow::new(chooser, Tempo::Paced(pacer), role, run.cluster.layout())]).await;
+        generator.drive(vec![Flow::new(chooser, Tempo::Paced(pacer), role, run.load_layout())]).await;
 
         let client = generator.client_name();
         let freeze = || std::thread::sleep(Duration::from_micros(during_us.end.saturating_sub(run.now_us())));
