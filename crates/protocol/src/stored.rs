@@ -5,7 +5,7 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Cluster, Decoder, Record, RegionSettings, STORE_FORMAT, Schema, Split, Wire};
+use sennit_wire::{Cluster, Decoder, Record, RegionSettings, Routes, STORE_FORMAT, Schema, Split, Wire};
 
 use crate::config::Tuning;
 use crate::keep::archive::LaneManifest;
@@ -58,9 +58,12 @@ pub fn splits_in(record: &Record) -> impl Iterator<Item = Split> {
 }
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
-    HardState::from_versioned_bytes(bytes.clone())
-        .map(|hard_state| black_box(hard_state.map.routes(cluster)))
-        .is_ok()
+    black_box(routes(bytes, cluster)).is_some()
+}
+
+/// For a simulator's fault model: where the map on a disk has the lanes.
+pub fn routes(hard_state: &Bytes, cluster: &Cluster) -> Option<Routes> {
+    Some(HardState::from_versioned_bytes(hard_state.clone()).ok()?.map.routes(cluster))
 }
 
 /// Lists what a server keeps on disk, for the test that holds a released format still.

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 
 use sennit_protocol::{Server, stored};
 use sennit_storage::{Answer, Found, MemoryDisk, Options, Query, Scratch, Store, Want};
-use sennit_wire::{EpochVector, Index, Lane, NodeId, Origin, Seek, Stream};
+use sennit_wire::{EpochVector, Index, Lane, NodeId, Origin, Routes, Seek, Stream};
 
 use crate::World;
 use crate::check::{holdings, kept};
@@ -72,7 +72,7 @@ impl ProtectedReplicas {
         for lane in (0..).map(Lane) {
             // A lane that is being added has a state from when it is placed, before any split puts it in the layout.
             let is_opening = usize::from(lane.0) >= world.layout().lane_count() && !has_committed(lane);
-            let first_members = if is_opening { world.replicas(region, lane) } else { Vec::new() };
+            let first_members = if is_opening { members(world, region, lane, &disks) } else { Vec::new() };
             if is_opening && first_members.is_empty() {
                 break;
             }
@@ -117,6 +117,14 @@ impl ProtectedReplicas {
         let fewest = listed.min(world.shape.tuning.min_replicas.into());
         world.server(node).is_none() || undermined + 1 < fewest
     }
+}
+
+/// The lane's members by the running nodes' newest map. If that lacks the lane, then by the newest on a disk.
+fn members(world: &World, region: Origin, lane: Lane, disks: &[(NodeId, Vec<Copy>)]) -> Vec<NodeId> {
+    let running = world.replicas(region, lane);
+    let stored = disks.iter().flat_map(|(_, cuts)| cuts).filter_map(|copy| copy.routes.as_ref());
+    let stored = stored.max_by_key(|routes| routes.version).and_then(|it| it.lanes.get(usize::from(lane.0)));
+    stored.filter(|_| running.is_empty()).map_or(running, |route| route.replicas.clone())
 }
 
 /// The copies of each record that the region has committed or admitted, and has not trimmed or uploaded.
@@ -179,6 +187,7 @@ struct Copy {
     is_suspect: bool,
     /// The lanes of which it lacks some idempotency keys.
     lacking_keys: Vec<Lane>,
+    routes: Option<Routes>,
 }
 
 impl Copy {
@@ -200,7 +209,8 @@ impl Copy {
         let (store, recovered) = (0..2).find_map(open)?;
         let lacking = recovered.lanes.iter().filter(|(_, lane)| !stored::has_all_keys(lane));
         let lacking_keys = lacking.map(|(lane, _)| *lane).collect();
-        let mut copy = Self { disk, store, is_suspect, lacking_keys };
+        let routes = recovered.hard_state.and_then(|it| stored::routes(&it, &world.cluster));
+        let mut copy = Self { disk, store, is_suspect, lacking_keys, routes };
         if is_suspect {
             copy.scrub();
         }
