@@ -34,6 +34,12 @@ This entry is about the regions' part: how a lane comes to exist, and when its s
 
 **That a child's records from before its split need no care, since they have no entries.** "Admitted" had always meant "every region has had it whole". So a copy leapt over those records, and their origin trimmed them, and a range was then lost for good and `status` never healthy. Two of the first 200 seeds with splits found it. Now neither happens until the split's own epoch is admitted.
 
+**That a lane which has opened may be split into.** It may have gone down since, and would then stop the region's epochs. Now it must be serving, and `status` names one that is not.
+
+**That the simulator's fault model needed no change.** It left a keeper only for the lanes of the layout, so two seeds wiped every disk of a lane that was placed and not yet split into. Such a lane then waits for an overrule like any other, though it never had an entry. The model now counts it from its placing.
+
 ## Doubts
+
+No test needs `regain_splits`: with it taken out, an overruled epoch lane still came back with the same split. It should matter when only the map has the split.
 
 A node that commits a split, and dies before any other hears of it, may return after the epoch lane was overruled without that split. It then tells clients of a split that never happened, until it finds that it has diverged.
