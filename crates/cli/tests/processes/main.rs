@@ -15,6 +15,7 @@ mod failover;
 mod files;
 mod groups;
 mod growth;
+mod handover;
 mod ledger;
 mod ledger_program;
 mod offsets;

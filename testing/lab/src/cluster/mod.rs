@@ -49,9 +49,6 @@ use crate::faulty_disk::DiskFaults;
 pub use crate::links::{Bandwidth, Link};
 use crate::links::{Endpoint, Network};
 
-/// A running node cannot be told of new links, so each region has links ready for nodes yet to come.
-const SPARE_LINKS: usize = 2;
-
 /// Dropping it kills every node, and leaves the data.
 pub struct LocalCluster {
     plan: Plan,
@@ -290,7 +287,8 @@ impl LocalCluster {
 
     /// How many nodes of a region the other regions have links to.
     fn linked_nodes(&self, origin: Origin) -> usize {
-        self.at_start.region(origin).map_or(self.plan.nodes, |region| region.nodes.len()) + SPARE_LINKS
+        self.at_start.region(origin).map_or(self.plan.nodes, |region| region.nodes.len())
+            + self.plan.spare_links
     }
 
     fn all_nodes(&self) -> Vec<Arc<Node>> {

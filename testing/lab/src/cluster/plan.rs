@@ -24,6 +24,8 @@ pub struct Plan {
     pub regions: Vec<String>,
     /// In each region.
     pub nodes: usize,
+    /// How many more each region of several can be given later.
+    pub spare_links: usize,
     pub shards: u32,
     /// By default 16, or one for each shard if there are fewer.
     pub lanes: Option<u16>,
@@ -69,6 +71,7 @@ impl Plan {
             dir: dir.into(),
             regions: ["east", "central", "far"].map(String::from).into(),
             nodes: 4,
+            spare_links: 2,
             shards: 400,
             lanes: None,
             grown_lanes: None,
