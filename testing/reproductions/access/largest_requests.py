@@ -19,7 +19,7 @@ def name(number): return f"{number:x}"
 
 
 def native_append(body, seen=b"\0", placed=b"\0", sequence=0):
-    return numbers(2, 0, 7, 1, sequence, 0) + bytes(6) + body + seen + bytes(3) + placed + bytes(2)
+    return numbers(2, 0, 7, 1, sequence, 0) + bytes(6) + body + seen + bytes(4) + placed + bytes(2)
 
 
 def atomic(shards=b"\2\0\1", tagging=b"\0", data=b"x", **more):

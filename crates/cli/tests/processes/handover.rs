@@ -201,10 +201,12 @@ async fn grow_under_load(with_kills: bool) -> Duration {
             copies.clone(),
         ));
     }
-    for region in [EAST, CENTRAL, FAR].repeat(usize::from(GROWN - 3)) {
+    // A node for each lane would starve a small machine.
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    for region in [EAST, CENTRAL, FAR].repeat((cores / 2).clamp(5, GROWN.into()) - 3) {
         rig.cluster.add_node(&rig.name(region)).unwrap();
     }
-    rig.shell.run("status --wait 120").await.succeeds();
+    rig.shell.run("status --wait 50").await.succeeds();
     rig.progress().await;
 
     longest_wait_ms.store(0, Ordering::Relaxed);
