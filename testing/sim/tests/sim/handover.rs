@@ -422,6 +422,27 @@ fn a_writer_that_opens_before_it_hears_of_a_split_fences_the_child_too() {
 }
 
 #[test]
+fn a_writer_that_opens_during_a_split_fences_the_child_too() {
+    let mut world = World::healthy(shape(&[3]));
+    let [first, second] = [(); 2].map(|()| connect(&mut world, EAST));
+    // Its incarnations are not counted by the parent.
+    let name = (0..)
+        .map(|it: u32| it.to_string())
+        .find(|it| AppendKey::undated(it).lane(world.layout()) != PARENT)
+        .unwrap();
+    let own = name.clone();
+    let zombie = call(&mut world, &first, async move |it| it.client().writer(&own).await.unwrap());
+    world.drop_messages(|it| matches!(it.request(), Some(Request::Fence { lane: PARENT, .. })));
+    let opened = start(&mut world, &second, async move |it| it.client().writer(&name).await.unwrap());
+    world.run_for(SECOND / 10);
+    grow(&mut world, 3);
+    world.clear_filter();
+    wait(&mut world, &opened);
+    let outcome = call(&mut world, &first, async move |_| zombie.append(1, [MOVED], "1").await);
+    assert_eq!(outcome, Err(Refusal::Fenced.into()));
+}
+
+#[test]
 fn a_writer_learns_which_numbers_each_layout_has() {
     let mut world = World::healthy(shape(&[3]));
     let shards_of = |number: u64| [vec![MOVED], vec![0], vec![MOVED, 7]][number as usize % 3].clone();
