@@ -9,8 +9,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit::{Metadata, Retain, Until};
 use sennit_protocol::messages::HeadMessage;
-use sennit_wire::{AdminCommand, Lane, Origin, RegionSettings, ShardSet, Stream};
+use sennit_wire::{AdminCommand, Origin, RegionSettings, ShardSet, Stream};
 
+use crate::faults::Growth;
 use crate::rng::{RngExt, ms};
 use crate::{AppendId, Shape, World};
 
@@ -30,6 +31,7 @@ enum Episode {
 
 pub struct PolicyChanges {
     random: Rng,
+    growth: Option<Growth>,
     world: World,
     /// It is kept for ever, so every region owes all of these, even one that joins later.
     ledger: (ShardSet, Vec<AppendId>),
@@ -67,13 +69,21 @@ impl PolicyChanges {
 
         let mut world = World::with_regions(listed, shape, random.u64(..));
         world.allow_unfired_faults();
-        let mut this = Self { random, world, ledger: (0.into(), Vec::new()), topics: 0, judged: 0 };
+        let mut this = Self {
+            random,
+            growth: Growth::of(seed),
+            world,
+            ledger: (0.into(), Vec::new()),
+            topics: 0,
+            judged: 0,
+        };
         this.await_health();
         this.create("clicks", Retain::For(TOPIC_AGE));
         let ledger = this.create("ledger", Retain::Forever);
         this.ledger = (ledger, this.append_everywhere(ledger));
         for episode in episodes {
             trace!("policy: {episode:?}");
+            this.grow_sometimes(3);
             match episode {
                 LengthenInSplit => this.lengthen_in_split(),
                 ShareAnAge => this.share_an_age(),
@@ -86,6 +96,10 @@ impl PolicyChanges {
         this.expect_expiry();
         this.world.finish();
         this.judged
+    }
+
+    fn grow_sometimes(&mut self, rarity: u32) {
+        self.growth.iter_mut().for_each(|growth| growth.sometimes(&mut self.world, rarity));
     }
 
     /// What is appended in a split cannot go before the heal, so a change that is made meanwhile keeps all of it.
@@ -184,6 +198,7 @@ impl PolicyChanges {
     fn overrule(&mut self) {
         let (region, lane) = (Origin(0), self.world.cluster.layout().epoch_lane());
         let ((name, topic), backups) = (self.new_topic(Retain::Default), self.world.back_up_region(region));
+        self.grow_sometimes(1);
         let is_of_topic = self.random.bool();
         if is_of_topic {
             self.set_retention(region, &name, Retain::Forever);
@@ -202,9 +217,8 @@ impl PolicyChanges {
         self.world.run_for(self.random.up_to(AMPLE));
 
         let members = self.world.replicas(region, lane);
-        let is_intact =
-            |other| self.world.replicas(region, Lane(other)).iter().any(|it| !members.contains(it));
-        if !(0..lane.0).all(is_intact) {
+        let is_intact = |other| self.world.replicas(region, other).iter().any(|it| !members.contains(it));
+        if !self.world.layout().data_lanes().all(is_intact) {
             return self.restore_settings(region);
         }
         self.world.roll_back(&Vec::from_iter(backups.into_iter().filter(|(node, _)| members.contains(node))));

@@ -18,6 +18,7 @@ use sennit::{
 use sennit_storage::MemoryBucket;
 use sennit_wire::{Lane, Origin, Stamp};
 
+use crate::faults::Growth;
 use crate::rng::{RngExt, ms};
 use crate::{Process, Shape, World};
 
@@ -47,18 +48,21 @@ impl Restores {
         choices.push_str(&format!("\nand then restores of {shape}"));
 
         let (mut this, mut judged) = (Self::new(shape, sizes.len(), random.u64(..)), 0);
+        let mut growth = Growth::of(seed);
         for _ in 0..2 {
             let regions = this.world.regions();
             this.begin_work(random.pick(&regions));
             this.work_for(ms(500) + random.up_to(ms(1000)));
+            growth.iter_mut().for_each(|growth| growth.sometimes(&mut this.world, 2));
             if random.bool() {
                 this.world.isolate(random.pick(&regions));
                 this.work_for(random.up_to(ms(600)));
                 this.world.mend_all();
             }
             if random.bool() {
-                this.hold_uploads(Lane(random.u16(..=this.world.cluster.lanes)));
+                this.hold_uploads(Lane(random.u16(..this.world.layout().lane_count() as u16)));
             }
+            growth.iter_mut().for_each(|growth| growth.sometimes(&mut this.world, 2));
             this.work_for(random.up_to(ms(1500)));
             this.restore(random.pick(&regions));
             regions.iter().for_each(|region| this.judge_state(*region));

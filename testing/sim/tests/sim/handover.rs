@@ -301,7 +301,12 @@ const EACH: u32 = 9;
 
 impl Estate {
     fn new() -> (World, Self) {
-        let mut shape = shape(&[5]);
+        Self::on(5)
+    }
+
+    fn on(nodes: u16) -> (World, Self) {
+        let mut shape = shape(&[nodes]);
+        shape.client.stops_on_rollback = false;
         (shape.tuning.remembered, shape.tuning.remembered_tags) = (64, 6);
         let mut world = World::healthy(shape);
         let process = connect(&mut world, EAST);
@@ -399,6 +404,66 @@ fn a_handover_outlives_the_death_of_each_head_at_each_page() {
         victims.iter().for_each(|node| world.start(*node));
         estate.assert_is_inherited(&mut world);
     }
+}
+
+/// Each lane has nodes of its own. The lane's go back to before the split, and lose an atomic entry that was appended since.
+fn overrule_back_to_before_the_split(lane: Lane) -> (World, Estate) {
+    let (mut world, mut estate) = Estate::on(12);
+    world.run_for(30 * SECOND);
+    let before = world.back_up_region(EAST);
+    grow(&mut world, 3);
+    let [zombie, writer] = estate.writers.pop().unwrap();
+    let writer = call(&mut world, &estate.process, async move |_| {
+        writer.append(1, [MOVED, 4], "1").await.map(|_| writer).unwrap()
+    });
+    estate.writers.push([zombie, writer]);
+    world.run_for(2 * SECOND);
+    let members = world.replicas(EAST, lane);
+    world.roll_back(&Vec::from_iter(before.into_iter().filter(|(node, _)| members.contains(node))));
+    world.run_for(5 * SECOND);
+    assert!(!world.status().healthy);
+    world.outwait(|world| {
+        world.order(EAST, AdminCommand::Overrule(lane));
+        (!world.status().healthy).then(|| world.status().to_string())
+    });
+    (world, estate)
+}
+
+async fn meets_gap(session: &Session, shard: u32) -> bool {
+    let mut reader = session.read([shard], Start::Beginning, Until::End).await.unwrap();
+    while let Some(entry) = reader.next().await {
+        if let Err(error) = entry {
+            assert!(matches!(error, ReadError::Damaged { .. }), "{error}");
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_child_that_an_overrule_empties_is_handed_its_shards_again_and_shows_its_loss() {
+    let (mut world, Estate { process, stamps, mut writers, .. }) = overrule_back_to_before_the_split(CHILD);
+    call(&mut world, &process, async move |session| {
+        assert_eq!(session.append_run(run(0, 0)).await.unwrap().first, Some(stamps[0]));
+        let [zombie, writer] = writers.pop().unwrap();
+        assert_eq!(zombie.append(1, [MOVED], "0").await, Err(Refusal::Fenced.into()));
+        assert_eq!(writer.append(2, [MOVED], "0").await, Err(Refusal::Interrupted.into()));
+    });
+    let stranger = world.new_process(EAST);
+    call(&mut world, &stranger, async |it| assert!(meets_gap(&it, MOVED).await && !meets_gap(&it, 4).await));
+}
+
+#[test]
+fn a_parent_that_an_overrule_takes_back_before_the_split_harms_no_shard_that_has_left() {
+    let (mut world, _) = overrule_back_to_before_the_split(PARENT);
+    let stranger = world.new_process(EAST);
+    call(&mut world, &stranger, async |session| {
+        assert_eq!(session.append(MOVED, "2").await.unwrap().lane(), CHILD);
+        assert!(meets_gap(&session, 4).await && !meets_gap(&session, MOVED).await);
+        let count = read(&session, [MOVED], Start::Beginning).await.0.len() as u64;
+        let offsets = session.offsets([MOVED]).await.unwrap();
+        assert_eq!(offsets.end - offsets.first, count);
+    });
 }
 
 #[test]
