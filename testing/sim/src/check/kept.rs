@@ -348,6 +348,8 @@ pub fn owed_records(world: &World, region: Origin, stream: Stream) -> u64 {
     match admitted[stream.origin] {
         _ if stream.origin == region => records.len() as u64,
         Epoch(0) => 0,
+        // X2: no region needs a child's records from before its origin's split.
+        epoch if world.layout().first_epoch(stream).is_none_or(|first| first > epoch) => 0,
         epoch => {
             records.len().min(records.partition_point(|record| record.stream_state().closed < epoch) + 1)
                 as u64
