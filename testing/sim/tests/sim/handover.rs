@@ -467,6 +467,43 @@ fn a_parent_that_an_overrule_takes_back_before_the_split_harms_no_shard_that_has
 }
 
 #[test]
+fn a_reader_that_meets_a_gap_in_the_parent_is_told_of_the_childs_first_entry() {
+    let mut shape = shape(&[12]);
+    shape.client.stops_on_rollback = false;
+    let mut world = World::healthy(shape);
+    world.run_for(30 * SECOND);
+    let (process, before) = (connect(&mut world, EAST), world.back_up_region(EAST));
+    call(&mut world, &process, async |it| it.append_atomic([MOVED, 7], "0").await.unwrap());
+    world.run_for(2 * SECOND);
+    let members = world.replicas(EAST, PARENT);
+    world.roll_back(&Vec::from_iter(before.into_iter().filter(|(node, _)| members.contains(node))));
+    world.run_for(5 * SECOND);
+    world.outwait(|world| {
+        world.order(EAST, AdminCommand::Overrule(PARENT));
+        (!world.status().healthy).then(|| world.status().to_string())
+    });
+    grow(&mut world, 8);
+    let stranger = world.new_process(EAST);
+    call(&mut world, &stranger, async |session| {
+        let first = session.append(MOVED, "1").await.unwrap();
+        session.append(MOVED, "2").await.unwrap();
+        let error = session
+            .read([MOVED], Start::Beginning, Until::End)
+            .await
+            .unwrap()
+            .next()
+            .await
+            .unwrap()
+            .unwrap_err();
+        assert!(
+            matches!(error, ReadError::Damaged { resume_at: Some(stamp), .. } if stamp == first),
+            "{error:?}"
+        );
+        assert_eq!(numbers(&read(&session, [MOVED], Start::Stamp(first)).await.0), [1, 2]);
+    });
+}
+
+#[test]
 fn a_writer_that_opens_before_it_hears_of_a_split_fences_the_child_too() {
     let mut world = World::healthy(shape(&[3, 3]));
     let [first, second] = [(); 2].map(|()| connect(&mut world, EAST));

@@ -215,6 +215,8 @@ impl Cursor {
     /// Takes the pages apart. After a gap, only what comes before that can still be delivered.
     pub fn decode(&mut self) -> Result<(), ReadError> {
         self.buffer.decode(&self.selection)?;
+        // Nothing of its shards can be lost from after they have left the lane.
+        self.buffer.gap.take_if(|gap| gap.after >= self.last);
         self.watermark = self.buffer.gap.map_or(self.watermark, |gap| gap.after.min(self.watermark));
         Ok(())
     }

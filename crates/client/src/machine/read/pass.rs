@@ -491,6 +491,10 @@ impl Pass {
                         }
                     }
                     ReadAnswer::Trimmed(_) => return Err(trimmed(ctx, origin)),
+                    // Its shards had left the lane by then.
+                    ReadAnswer::Damaged { .. } if cursor.watermark >= cursor.last => {
+                        (cursor.watermark, cursor.has_answered) = (Stamp::MAX, true)
+                    }
                     ReadAnswer::Damaged { loss: damage, .. } => {
                         ctx.cancel_all();
                         self.resume_search =

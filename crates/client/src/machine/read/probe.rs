@@ -1,8 +1,10 @@
 //! Looking at a stream a page at a time, and finding a start beyond lost records in that way.
 
+use std::collections::BTreeMap;
+
 use sennit_wire::{
-    Damage, Index, Page, Position, Read, ReadAnswer, Seek, Selection, Stamp, Stream, StreamState, Time,
-    chunks,
+    Damage, Index, Page, Position, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, StreamState,
+    Time, chunks,
 };
 
 use super::failures::{damaged, forbidden};
@@ -16,6 +18,8 @@ pub const SCAN_BYTES: u32 = 32 << 10;
 /// One read after another of a stream, a page at a time.
 pub struct PageProbe {
     pub stream: Stream,
+    /// It passes over the records whose clocks are no higher.
+    after: Stamp,
     pub call: CallId,
 }
 
@@ -29,7 +33,7 @@ pub enum Probed {
 
 impl PageProbe {
     pub fn new(ctx: &mut OpContext, stream: Stream) -> Self {
-        Self { stream, call: ctx.add_cursor(stream.lane) }
+        Self { stream, after: Stamp::ZERO, call: ctx.add_cursor(stream.lane) }
     }
 
     /// Asks for the header of the first record from `index` on, or else of the tip.
@@ -38,7 +42,8 @@ impl PageProbe {
     }
 
     pub fn ask(&self, ctx: &mut OpContext, from: Index, selection: Selection, need: Stamp, max_bytes: u32) {
-        let (stream, seek, seen) = (self.stream, Seek { from, ..Seek::default() }, Position::default());
+        let (stream, seek, seen) =
+            (self.stream, Seek { from, after: self.after, ..Seek::default() }, Position::default());
         ctx.read(self.call, |id| Read {
             id,
             stream,
@@ -76,6 +81,7 @@ impl PageProbe {
 ///
 /// A replica serves a start only if it can see that the gap holds nothing later. The gap's clock is lost with it, so
 /// the start must be above the clock of the first intact record.
+/// A shard may since have moved to other lanes, which are then searched too.
 pub struct ResumeSearch {
     damage: Damage,
     selection: Selection,
@@ -84,6 +90,10 @@ pub struct ResumeSearch {
     last_lost: Index,
     /// The clock of the record after that, once it is known.
     intact_clock: Option<Stamp>,
+    /// The streams that have yet to be searched, with their shards.
+    later: BTreeMap<Stream, Vec<Shard>>,
+    /// The lowest stamp in those that have been.
+    found: Option<Stamp>,
     deadline: Time,
 }
 
@@ -92,22 +102,46 @@ impl ResumeSearch {
         let probe = PageProbe::new(ctx, damage.stream);
         probe.ask_header(ctx, damage.last.saturating_add(1));
         let deadline = ctx.now + ctx.view.tuning.timeout / 2;
-        Self { damage, selection, probe, last_lost: damage.last, intact_clock: None, deadline }
+        let (layout, mut later) = (ctx.view.layout.of(damage.stream.origin), BTreeMap::<_, Vec<_>>::new());
+        let shards = match &selection {
+            Selection::All => layout.shards_of(damage.stream.lane).collect(),
+            Selection::Only(shards) => shards.clone(),
+        };
+        for shard in shards {
+            let streams = layout.streams_of(shard, layout.origin).skip_while(|it| *it != damage.stream);
+            streams.skip(1).for_each(|stream| later.entry(stream).or_default().push(shard));
+        }
+        Self {
+            damage,
+            selection,
+            probe,
+            last_lost: damage.last,
+            intact_clock: None,
+            later,
+            found: None,
+            deadline,
+        }
     }
 
     /// The reader's error, once the search has ended in any way.
     pub fn poll(&mut self, ctx: &mut OpContext) -> Option<ReadError> {
         let page = match self.probe.take(ctx) {
             Ok(None) if !ctx.has_come(self.deadline) => return None,
-            Ok(Some(Probed::Page(page))) if page.through.position.index > self.last_lost => page,
+            Ok(Some(Probed::Page(page)))
+                if page.through.position.index > self.last_lost
+                    || page.at_end && self.probe.stream != self.damage.stream =>
+            {
+                page
+            }
             Ok(Some(Probed::Damaged(next, _)))
                 if next.last > self.last_lost && !ctx.has_come(self.deadline) =>
             {
                 (self.last_lost, self.intact_clock) = (next.last, None);
+                self.found = None;
                 self.probe.ask_header(ctx, next.last.saturating_add(1));
                 return None;
             }
-            _ => return Some(damaged(ctx, self.damage, None)),
+            _ => return Some(damaged(ctx, self.damage, self.found)),
         };
         let intact_clock = *self.intact_clock.get_or_insert(page.through.clock);
         let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
@@ -115,10 +149,18 @@ impl ResumeSearch {
             chunks.filter(|chunk| self.selection.contains(chunk.shard)).flat_map(|chunk| chunk.entries());
         let entries = entries.flatten().filter(|entry| entry.gap().is_none());
         let found = entries.map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
-        if found.is_some() || page.at_end || ctx.has_come(self.deadline) {
-            return Some(damaged(ctx, self.damage, found));
+        self.found = self.found.into_iter().chain(found).min();
+        let is_stream_done = found.is_some() || page.at_end;
+        if ctx.has_come(self.deadline) || is_stream_done && self.later.is_empty() {
+            return Some(damaged(ctx, self.damage, self.found));
         }
-        self.probe.ask(ctx, page.next_after(0), self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
+        let mut from = page.next_after(0);
+        if is_stream_done && let Some((stream, shards)) = self.later.pop_first() {
+            ctx.calls.cancel(self.probe.call, ctx.view);
+            self.probe = PageProbe { after: intact_clock, ..PageProbe::new(ctx, stream) };
+            (self.selection, self.last_lost, from) = (Selection::Only(shards), 0, 0);
+        }
+        self.probe.ask(ctx, from, self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
         None
     }
 }
