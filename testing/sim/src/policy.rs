@@ -154,7 +154,10 @@ impl PolicyChanges {
         let entries = self.append_everywhere(topic);
         self.world.run_for(AMPLE);
         let region = self.random.pick(&regions);
-        self.set_retention(region, &name, Retain::For(TOPIC_AGE));
+        let client = self.world.new_client(region);
+        self.world.set_retention(client, &name, Retain::For(TOPIC_AGE));
+        // A new head of the epoch lane logs the change at once, and answers only when its predecessor's leases have run out.
+        self.world.run_at_most(TOPIC_AGE / 4, |world| world.unfinished_operation().is_none());
         self.world.run_for(TOPIC_AGE / 2);
         self.judge(&regions, topic, &entries);
         self.world.run_for(AMPLE);

@@ -1,0 +1,10 @@
+# BUG-4445: after a loss in a parent, a reader was sent past all of the child's entries
+
+2027-01-10. Severity: high. Status: **fixed**.
+
+A reader that meets lost records is told of the next intact entry, or else to read from the end. The search looked only in the damaged stream.
+If the shard had since moved to a child, it found nothing. An operator who followed the manual, and a group by itself, then skipped every entry of the child. No release had splits.
+
+The search now goes on in each later lane of the reader's shards. A loss in the parent from after the shards had left no longer fails their reader either.
+
+The test is `handover::a_reader_that_meets_a_gap_in_the_parent_is_told_of_the_childs_first_entry`. Nothing tests the second change.
