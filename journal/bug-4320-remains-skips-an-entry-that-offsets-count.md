@@ -2,7 +2,7 @@
 
 2027-01-10. Severity: low. Status: **open**.
 
-**Kind.** Reads.
+**Kind.** Lost data and wrong answers.
 
 **What happens.** A backup can catch a topic's lanes at different steps of its retention. After the restore, `Start::Remains` begins beyond the furthest step on every lane, and `offsets()` counts what each lane still has.
 In a region whose order differs from the source's, a skipped entry can then lie between two that the reader gives. Each entry's own offset is right, and the skipped ones had expired in the source region.
