@@ -565,6 +565,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4185](bug-4185-a-numbered-shard-takes-another-regions-offset.md) | critical | fixed | A numbered shard takes another region's offset |
 | [4186](bug-4186-asking-for-the-last-records-of-a-short-partition-failed.md) | high | fixed | Asking for the last records of a short partition failed |
 | [4200](bug-4200-a-bare-prefix-was-given-its-whole-frame.md) | low | fixed | A bare prefix was given its whole frame |
+| [4320](bug-4320-remains-skips-an-entry-that-offsets-count.md) | low | **open** | After a restore, a read of what remains can skip an entry that offsets still count as kept |
 | [4340](bug-4340-deletions-held-back-the-backup.md) | medium | fixed | Deletions held back the backup |
 | [4341](bug-4341-replays-downloaded-their-neighbours.md) | medium | fixed | A replay downloaded its neighbours' entries |
 | [4342](bug-4342-reads-on-the-disks-queued-for-the-bucket.md) | medium | fixed | Reads of what the disks had queued for the bucket |
@@ -573,6 +574,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4410](bug-4410-a-new-node-led-no-lane.md) | medium | fixed | A node that was added after a burst led no lane |
 | [4411](bug-4411-a-backlog-crawled-over-a-long-round-trip.md) | low | fixed | A backlog crawled over a round trip of 1.5 s |
 | [4412](bug-4412-a-wait-for-a-core-passed-for-a-slow-disk.md) | medium | fixed | A wait for a core passed for a slow disk, and held up a catch-up |
+| [4445](bug-4445-no-way-on-after-a-loss-in-a-parent.md) | high | fixed | After a loss in a parent, a reader was sent past all of the child's entries |
 
 <!-- end -->
 
