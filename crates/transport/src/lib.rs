@@ -5,6 +5,7 @@
 mod alarm;
 pub mod congestion;
 pub mod connection;
+mod lending;
 pub mod outbox;
 mod readiness;
 pub mod receiver;

@@ -287,6 +287,7 @@ impl Dialler {
                 }
                 never = self.detect_stall(active, moved), if !is_quiet => match never {},
             };
+            active.outbox.record_read(active.backlog_bytes());
             self.is_acked.send_if_modified(|it| !std::mem::replace(it, true));
             let queue_bytes = self.link.queued_bytes() as u64 + active.backlog_bytes();
             metrics.record(

@@ -257,7 +257,8 @@ impl Link {
 
     fn add_active(&self) -> Rc<LinkConnection> {
         self.drop_stale_messages();
-        let (active, mut state) = (Rc::new(LinkConnection::default()), self.state.borrow_mut());
+        let active = Rc::new(LinkConnection { outbox: Outbox::lending(), ..Default::default() });
+        let mut state = self.state.borrow_mut();
         state.openings += 1;
         self.worker.shared.inbox.send(Input::Link(self.to, LinkEvent::Reset(self.channel)));
         let opening =
