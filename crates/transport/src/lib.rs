@@ -10,6 +10,7 @@ pub mod outbox;
 mod readiness;
 pub mod receiver;
 mod resolver;
+mod send_queue;
 mod socket;
 mod stream;
 

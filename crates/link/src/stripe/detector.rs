@@ -20,7 +20,7 @@ const MIN_WAITS: u32 = 8;
 const CONGESTED_ONE_IN: u32 = 4;
 
 /// On a path with a shorter round trip than this, no window holds a connection back.
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(1);
+pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(1);
 
 /// A short path is fast if it delivers this much for each second of waiting.
 const FAST_BYTES_PER_S: f64 = 128e6;

@@ -24,7 +24,7 @@ mod striper;
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{JoinTicket, Wire};
 
-pub use self::detector::CongestionDetector;
+pub use self::detector::{CongestionDetector, SHORT_ROUND_TRIP};
 pub use self::reassembler::{MAX_BUFFERED_BYTES, Reassembler};
 pub use self::striper::{Striper, chunk_bytes};
 
