@@ -4,7 +4,7 @@
 
 ## The problem
 
-At 2.5 million appends a second, copies to sockets took 1.55 of the servers' 13.2 cores, and 3 million [fell behind](661-the-fast-paths-figures.md). An entry crosses between nodes eight times, and goes to three tails.
+At 2.5 million appends a second, copies to sockets took 1.55 of the servers' 13.2 cores, and 3 million [fell behind](661-the-figures-of-the-fast-path.md). An entry crosses between nodes eight times, and goes to three tails.
 `vmsplice` and `splice` send pages where they lie. But the kernel reads them later, and says nothing when it has finished. On loopback that is when the receiver reads, long after TCP has acknowledged them.
 Memory that is reused before then is sent in place of the record.
 
