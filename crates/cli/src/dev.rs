@@ -37,7 +37,7 @@ pub struct Dev {
     /// How many shards there are [default: 400]
     #[arg(long)]
     shards: Option<u32>,
-    /// Groups of shards that are replicated together [default: two for each node, and at least 16]
+    /// Groups of shards that are replicated together [default: one for each node]
     #[arg(long)]
     lanes: Option<u16>,
     /// The round trip between regions

@@ -25,7 +25,7 @@ pub struct Init {
     /// How many shards there will ever be
     #[arg(long, default_value_t = 400)]
     shards: u32,
-    /// How many lanes share them out; allow two for each node of the largest region to come [default: two for each node, and at least 16]
+    /// How many lanes share them out at first; `sennit admin grow` adds more [default: one for each node of the largest region]
     #[arg(long)]
     lanes: Option<u16>,
     #[command(flatten)]

@@ -27,7 +27,7 @@ pub struct Plan {
     /// How many more each region of several can be given later.
     pub spare_links: usize,
     pub shards: u32,
-    /// By default 16, or one for each shard if there are fewer.
+    /// By default one for each node of a region, or for each shard if there are fewer.
     pub lanes: Option<u16>,
     /// How many lanes `sennit admin grow` is to give the cluster once it has started.
     pub grown_lanes: Option<u16>,

@@ -1,4 +1,4 @@
-//! What a hundred appends cost in wake-ups, messages, writes and records, with the default 16 lanes.
+//! What a hundred appends cost in wake-ups, messages, writes and records, with 16 lanes.
 //!
 //! Each limit is about a tenth above today's count. Lower it when a change saves something. Run these with
 //! `--nocapture` to see the counts.

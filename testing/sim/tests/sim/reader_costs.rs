@@ -1,4 +1,4 @@
-//! What narrow tails and polls cost in wake-ups, messages and time, in three busy regions with the default 16 lanes.
+//! What narrow tails and polls cost in wake-ups, messages and time, in three busy regions with 16 lanes.
 //!
 //! Each limit is a little above today's count. Run these with `--nocapture` to see the counts.
 
