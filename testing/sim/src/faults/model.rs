@@ -77,7 +77,8 @@ impl ProtectedReplicas {
                 break;
             }
             let has_state = |(node, cuts): &&(NodeId, Vec<Copy>)| match is_opening {
-                true => first_members.contains(node),
+                // A member that has been put back to before the placing cannot vouch for the lane.
+                true => first_members.contains(node) && cuts.iter().all(|it| it.store.last(lane).index > 0),
                 false => {
                     world.checks.was_member(*node, Stream { lane, origin: region })
                         && cuts.iter().all(|it| it.has_state(world, region, lane))
