@@ -42,12 +42,16 @@ class Cluster:
             self.launch(OLD_BINARY).__exit__()
         return self.launch(BINARY)
 
+    def usual_lanes(self):
+        """More than the default, so that each node leads several."""
+        return [] if "--lanes" in self.options or self.file.exists() else ["--lanes", "16"]
+
     def launch(self, binary):
         self.folder.mkdir(parents=True, exist_ok=True)
         port = PORT + 10 + 120 * Cluster.running if "PORT" in os.environ else 0
         Cluster.running += 1
         with open(self.folder / "dev.log", "a") as log:
-            command = [binary, "dev", "--dir", self.folder, "--port", str(port), *self.options]
+            command = [binary, "dev", "--dir", self.folder, "--port", str(port), *self.options, *self.usual_lanes()]
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)
         deadline = time.monotonic() + 60
         while subprocess.run([binary, *self.command("status")[1:]], capture_output=True).returncode != 0:

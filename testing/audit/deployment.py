@@ -45,7 +45,7 @@ class Deployment(Cluster):
     def __enter__(self):
         regions = dict.fromkeys(map(region_of, self.hosts))
         sites = [f"{region}=" + ",".join(f"{self.hosts[node]}:{PORT}" for node in self.nodes(region)) for region in regions]
-        command = [self.founder, *(["restore", *self.restore] if self.restore else ["init"]), "--dir", self.folder, *self.options, *sites]
+        command = [self.founder, *(["restore", *self.restore] if self.restore else ["init", *self.usual_lanes()]), "--dir", self.folder, *self.options, *sites]
         if (done := subprocess.run(list(map(str, command)), capture_output=True)).returncode != 0:
             raise Stuck(f"{command[1:]}: {done.stderr.decode()}")
         try:

@@ -20,6 +20,7 @@ class Cluster:
         self.dir, log = f"{self.top}/dev", f"{self.top}/dev.log"
         self.file = f"{self.dir}/cluster.toml"
         command = [BINARY, "dev", "--direct", "--dir", self.dir, "--port", "0", "--regions", regions, "--nodes", "3"]
+        command += [] if "--lanes" in flags else ["--lanes", "16"]
         self.process = subprocess.Popen([*command, *flags], stdout=open(log, "w"), stderr=subprocess.STDOUT)
         for _ in range(600):
             if "Ready" in open(log).read() or self.process.poll() is not None:

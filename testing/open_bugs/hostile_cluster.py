@@ -10,6 +10,7 @@ class Dev:
         self.root = tempfile.mkdtemp(prefix="sennit-")
         self.dir = self.root + "/cluster"
         command = [BIN, "dev", "--dir", self.dir, "--port", "0", "--tls", "--regions", regions, "--nodes", str(nodes)]
+        command += [] if "--lanes" in args else ["--lanes", "16"]
         self.process = subprocess.Popen([*command, *args], stdout=open(self.root + "/dev.log", "w"), stderr=subprocess.STDOUT)
         for _ in range(600):
             if "Ready" in open(self.root + "/dev.log").read() or self.process.poll() is not None:

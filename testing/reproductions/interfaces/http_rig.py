@@ -65,7 +65,7 @@ def run(check, regions="east", nodes=3, flags=(), seconds=280):
         signal.alarm(seconds)
         dev = subprocess.Popen(
             [os.environ["SENNIT"], "dev", "--dir", f"{folder}/c", "--regions", regions, "--nodes", str(nodes),
-             "--port", os.environ["PORT"], *flags],
+             "--port", os.environ["PORT"], *flags, *([] if "--lanes" in flags else ["--lanes", "16"])],
             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
         cluster = Cluster(folder)
         while cluster.cli("status", "--wait", "5", check=False).returncode:

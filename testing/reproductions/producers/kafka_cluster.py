@@ -26,6 +26,7 @@ class Cluster:
         self.file = f"{self.dir}/cluster.toml"
         self.children, self.paused = [], set()
         command = [BINARY, "dev", "--dir", self.dir, "--port", PORT, "--regions", regions, "--nodes", nodes, *flags]
+        command += [] if "--lanes" in flags else ["--lanes", "16"]
         self.process = subprocess.Popen(list(map(str, command)), stdout=open(log, "w"), stderr=subprocess.STDOUT)
         try:
             deadline = time.monotonic() + 60

@@ -36,7 +36,7 @@ def run(check, regions, nodes=3):
         signal.signal(signal.SIGALRM, lambda *_: sys.exit("out of time"))
         signal.alarm(240)
         dev = subprocess.Popen(
-            [os.environ["SENNIT"], "dev", "--dir", f"{folder}/c", "--regions", regions, "--nodes", str(nodes), "--port", os.environ["PORT"]],
+            [os.environ["SENNIT"], "dev", "--dir", f"{folder}/c", "--regions", regions, "--nodes", str(nodes), "--lanes", "16", "--port", os.environ["PORT"]],
             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
         cluster = Cluster(folder)
         while cluster.cli("status", "--wait", "5", check=False).returncode:
