@@ -57,6 +57,21 @@ So routes say up to which fence they are complete, and the client takes any answ
 
 A run's head knows only its own lane's totals. The client counts the ancestors once for each shard and origin, and keeps that while the shard's numbering lasts.
 
+## Evidence
+
+`processes::handover` grows three regions from 3 lanes to 12, under pipelined, atomic, guarded and keyed appends, an idempotent producer, a named writer and a group. The figure is the longest wait of the last kinds of append while lanes split, with no kills, in debug builds.
+
+| Machine | Nodes in a region | Longest wait |
+|---|--:|--:|
+| 32 quiet cores, one run | 12 | 54 ms |
+| Four shared cores, two runs | 5 | 820 and 226 ms |
+
+With 12 nodes a region on those four cores, the added nodes never reached the other regions, before any split. That looked like starvation, and the test now sizes its cluster by the machine.
+
+Ten bugs were planted, and nine caught at first. The tenth, an opener that does not fence the child, survived because its test's client heard of the split before its second round of requests. Another script now splits between the two.
+
+At first the client held back a child's new entries with `NoRoom` until the parent had answered. Now the child's queue takes them, and is paused with its parent's. That is less code, and the caller sees nothing.
+
 ## What it still costs
 
 - A read to the end, a count and a trim ask every lane that has held the shard: one more for each doubling in which it moved.
