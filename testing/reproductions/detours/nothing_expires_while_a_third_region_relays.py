@@ -1,4 +1,4 @@
-"""Heads' questions take no relay through a third region, though entries do (BUG-3761).
+"""Heads' questions took no relay through a third region, though entries did (BUG-3761).
 
 East and far are cut apart, and both reach central. East appends one entry, which far gets, and is then idle.
 The bug: with a retention of 2 s, east still has it after 25 s. With `--control`, no link is cut.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit_link::meter::{Meter, OwnQueues};
-use sennit_wire::{Generation, Lane, NodeId, Origin, Request, Response, Time};
+use sennit_wire::{Generation, Lane, NodeId, Request, Response, Time};
 
 use super::NodeContext;
 use super::outbox::Outbox;
@@ -26,7 +26,7 @@ use super::outbox::Outbox;
 use crate::messages::LinkEvent;
 use crate::messages::{
     Channel, ConnectionId, HeadMessage, HeadTime, LaneMessage, LinkBacklog, Message, Output, PART_BYTES,
-    PeerMessage, ReplicaMessage, Replicate, ReplicationMessage, ShippingMessage, Timing, Vitals,
+    PeerMessage, ReplicaMessage, Replicate, ReplicationMessage, Timing, Vitals,
 };
 use crate::state::ClusterMap;
 use crate::timeouts::{CLIENT_SILENCE_TIMEOUT, FULL_LINK_HOLD_DOWN, MAX_TRANSFER_WAIT, SLOW_MESSAGE_DELAY};
@@ -323,18 +323,6 @@ impl NodeContext {
     pub fn send_to_head(&mut self, lane: Lane, message: HeadMessage) {
         if let Some(placement) = self.map.placement(lane) {
             self.gather(placement.head().node, LaneMessage::Head(lane, message));
-        }
-    }
-
-    pub fn send_to_remote_head(&mut self, origin: Origin, lane: Lane, message: HeadMessage) {
-        let regions = &self.known.regions;
-        let Some(&head) = regions.replicas(origin, lane).first() else { return };
-        if !regions.paths.answers(self.now, head)
-            && let Some(relays @ [Some(_), _]) = regions.paths.relays_to(self.now, head)
-        {
-            self.send_batch(head, relays, vec![ShippingMessage::Head(lane, Box::new(message))]);
-        } else if regions.is_reachable(self.now, origin) {
-            self.send(head, Message::Head(lane, message));
         }
     }
 

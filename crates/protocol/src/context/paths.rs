@@ -5,18 +5,19 @@
 //!         state: a batch names its whole path, and answers come back along it.
 //! Gauge:  `sennit status` names each node that cannot reach a region directly.
 //!
-//! A third region usually serves its own copy, and relays no message. But a region that is added must hear from each older
+//! A third region usually serves its own copy, and relays no record. But a region that is added must hear from each older
 //! one what it has trimmed, which no other can say. So a third region's node is its last way to an older region.
+//! Nor can any other answer a head's question, so a third region passes those on too.
 //!
 //! See journal/292.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{NodeId, Origin, Stream, Time};
+use sennit_wire::{Lane, NodeId, Origin, Stream, Time};
 
 use super::NodeContext;
-use crate::messages::{Advert, Batch, Message, Offer, ShippingMessage};
+use crate::messages::{Advert, Batch, HeadMessage, Message, Offer, ShippingMessage};
 use crate::timeouts::{
     PATH_SILENCE_TIMEOUT, REGION_PING_INTERVAL, REGION_UNREACHABLE_TIMEOUT, SOURCE_SILENCE_TIMEOUT,
 };
@@ -239,6 +240,42 @@ impl Paths {
 }
 
 impl NodeContext {
+    /// Sends to a head in another region: by the shortest path, or else through any node that reaches that region.
+    pub fn send_to_remote_head(&mut self, region: Origin, lane: Lane, message: HeadMessage) {
+        match self.known.regions.referrer(self.now, region) {
+            Some(referrer) if self.path_to_remote_head(region, lane).is_none() => {
+                reached!("a head's message to another region went through a node that reaches it");
+                self.send(referrer, Message::Shipping(ShippingMessage::Head(region, lane, Box::new(message))))
+            }
+            _ => self.forward_to_head(region, lane, message),
+        }
+    }
+
+    /// It asks no further node to find a path, so a message cannot go round in circles.
+    pub fn forward_to_head(&mut self, region: Origin, lane: Lane, message: HeadMessage) {
+        if region == self.setup.origin {
+            return self.send(self.setup.me.node, Message::Head(lane, message));
+        }
+        match self.path_to_remote_head(region, lane) {
+            Some((head, [None, _])) => self.send(head, Message::Head(lane, message)),
+            Some((head, relays)) => {
+                self.send_batch(head, relays, vec![ShippingMessage::Head(region, lane, Box::new(message))])
+            }
+            None => {}
+        }
+    }
+
+    fn path_to_remote_head(&self, region: Origin, lane: Lane) -> Option<(NodeId, Relays)> {
+        let regions = &self.known.regions;
+        let head = *regions.replicas(region, lane).first()?;
+        if !regions.paths.answers(self.now, head)
+            && let Some(relays @ [Some(_), _]) = regions.paths.relays_to(self.now, head)
+        {
+            return Some((head, relays));
+        }
+        regions.is_reachable(self.now, region).then_some((head, Relays::default()))
+    }
+
     /// Sends a small message at the end of the round, along the best path.
     pub fn ask_source(&mut self, source: NodeId, message: ShippingMessage) {
         let paths = &mut self.known.regions.paths;

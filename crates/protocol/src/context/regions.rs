@@ -41,6 +41,8 @@ struct RemoteRegion {
     reached_nearby: Option<Time>,
     /// When it, or a node that reaches it, last said what it has admitted.
     reported: Option<Time>,
+    /// The last node to say that it reaches the region while this one does not, and when.
+    referrer: Option<(NodeId, Time)>,
     missed_pings: u32,
     is_recreated: bool,
     /// An origin of which it has admitted another history than this region has.
@@ -77,6 +79,12 @@ impl RemoteRegions {
     pub fn has_no_path(&self, now: Time, origin: Origin) -> bool {
         let relayed = self.regions.get(&origin).and_then(|it| it.relayed);
         !self.is_reachable(now, origin) && relayed.is_none_or(|at| now - at >= REGION_UNREACHABLE_TIMEOUT)
+    }
+
+    /// A node that answers this one, and reaches a region that this one does not.
+    pub fn referrer(&self, now: Time, origin: Origin) -> Option<NodeId> {
+        let (node, at) = self.regions.get(&origin)?.referrer?;
+        (now - at < REGION_UNREACHABLE_TIMEOUT).then_some(node)
     }
 
     /// Whether it has been reachable for so long that the other links of the same heal would be back too.
@@ -312,7 +320,7 @@ impl RemoteRegions {
         Some(Referral { origin, nodes, is_current, deps: Self::known_admitted(ctx, origin), routes })
     }
 
-    fn handle_referral(ctx: &mut NodeContext, referral: &Referral, region_uuids: &RegionUuids) {
+    fn handle_referral(ctx: &mut NodeContext, from: NodeId, referral: &Referral, region_uuids: &RegionUuids) {
         let Referral { origin, nodes, is_current, deps, routes } = referral;
         let Some(region) = ctx.known.regions.regions.get_mut(origin) else { return };
         if region.is_reachable(ctx.now) {
@@ -322,7 +330,9 @@ impl RemoteRegions {
             && ctx.map.region_uuids.is_same(region_uuids, ctx.setup.origin)
         {
             region.deps.merge(deps);
-            region.reported = region.reported.max(is_current.then_some(ctx.now));
+            if *is_current {
+                (region.reported, region.referrer) = (Some(ctx.now), Some((from, ctx.now)));
+            }
             if let Some(routes) = routes.as_ref().filter(|it| supersedes(it.version, region.routes.version)) {
                 region.routes = routes.clone();
             }
@@ -345,7 +355,7 @@ impl RemoteRegions {
             if let Some(advert) = answer.advert {
                 ctx.known.regions.paths.handle_advert(ctx.now, from, advert);
             }
-            answer.referrals.iter().for_each(|it| Self::handle_referral(ctx, it, &answer.region_uuids));
+            answer.referrals.iter().for_each(|it| Self::handle_referral(ctx, from, it, &answer.region_uuids));
         }
         if answer.origin == ctx.setup.origin && !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
             return ctx.known.regions.home_deps.merge(&answer.deps);

@@ -52,8 +52,8 @@ pub enum ShippingMessage {
         id: u64,
         padding: Bytes,
     },
-    /// Between the heads of two regions, when only relays join them.
-    Head(Lane, Box<HeadMessage>),
+    /// For the head of that region and lane, when only relays join it to the sender. A node of any other region passes it on.
+    Head(Origin, Lane, Box<HeadMessage>),
 }
 
 impl ShippingMessage {

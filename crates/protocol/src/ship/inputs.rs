@@ -104,9 +104,7 @@ impl ShippingInputs<'_> {
             ShippingMessage::ProbeAnswer { id, padding } => {
                 mirrors.handle_probe_answer(ctx, id, !padding.is_empty())
             }
-            ShippingMessage::Head(lane, message) => {
-                ctx.send(ctx.setup.me.node, Message::Head(lane, *message))
-            }
+            ShippingMessage::Head(region, lane, message) => ctx.forward_to_head(region, lane, *message),
             ShippingMessage::RestorePoints(stream, points) => {
                 if let Some(placement) = ctx.map.placement(stream.lane) {
                     let (head, generation) = (placement.head().node, placement.generation());

@@ -154,6 +154,31 @@ fn a_head_asks_another_region_about_a_topic_round_a_cut_link() {
     assert_eq!(outcome_of(&mut world, &absent), Err(refusal.into()));
 }
 
+/// BUG-3761.
+#[test]
+fn a_head_asks_another_region_through_a_third() {
+    let mut shape = Shape::plain(3);
+    shape.storage.retain_age = Some(Duration::from_secs(2));
+    let mut world = World::healthy(shape);
+    for east in world.nodes_of(EAST).into_iter().map(Party::Node) {
+        for west in world.nodes_of(WEST).into_iter().map(Party::Node) {
+            world.cut(east, west);
+            world.cut(west, east);
+        }
+    }
+    world.run_for(Duration::from_secs(3));
+    let session = world.new_session(EAST);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(Duration::from_secs(10));
+    let reader = world.read(session, &[0], Start::Oldest, Until::End);
+    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, [], "an idle region's entry has not expired");
+
+    let absent = append_unchecked(&mut world, "absent");
+    let refusal = Refusal::UnknownShard(TopicId::of("absent").unwrap().shard(0));
+    assert_eq!(outcome_of(&mut world, &absent), Err(refusal.into()));
+}
+
 /// BUG-1082.
 #[test]
 fn a_head_refuses_a_topic_that_no_region_has_and_waits_for_one_that_is_on_its_way() {
