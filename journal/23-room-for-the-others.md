@@ -1,6 +1,7 @@
 # Each region leaves disk space for the other regions' backlogs
 
 2027-01-01. Status: in use. Code: `crates/protocol/src/context/disk_quota.rs`.
+[Journal 740](740-room-for-control-and-for-the-smallest-region.md) extends it to regions with no retention or with less room.
 Repeat with `cargo test -p sennit-sim -- --include-ignored in_a_split`.
 
 **The problem.** Retention frees nothing that some region has yet to admit, and a region admits only what it has room to

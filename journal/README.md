@@ -107,6 +107,7 @@ Older entries use earlier words:
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
 | 23 | [Each region leaves disk space for the other regions' backlogs](23-room-for-the-others.md) | In use |
+| 740 | [Room for control records, and for the smallest region](740-room-for-control-and-for-the-smallest-region.md) | In use |
 | 220 | [A region is drained before it is retired](220-a-region-is-drained-before-it-is-retired.md) | In use |
 
 ## Overload, threads and the network

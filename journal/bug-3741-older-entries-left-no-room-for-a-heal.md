@@ -4,9 +4,9 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with no retention, one with much less free space than the others, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
+**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with under an eighth of the others' free space, one that lost space during the split, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
 
-**How to avoid it.** Set a retention, however long. Give the regions about the same free space, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
+**How to avoid it.** Give the regions free space of the same order, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
 
 **How it showed.** An independent test of full disks suspected it, and the simulator showed it. A review had noted that regions with no retention can fill up in a split, and then need larger disks.
 
@@ -18,10 +18,10 @@ The second limit applies only in a split, or once over a segment is held back. O
 
 **The cost.** A split refuses appends sooner on a disk that is mostly full.
 
-**What is left.** Regions do not tell each other their free space, and a node does not know which of its newest entries a topic will keep. `open_bug_backlogs_fit_in_a_region_with_less_room_than_the_others` shows the first.
+**The second fix, on 2027-01-10.** Regions with no retention have a share too, a restart does not renew it, and it follows the region with least room. See [journal 740](740-room-for-control-and-for-the-smallest-region.md).
 
-A region with no retention has no share, as in 0.5.0: `open_bug_backlogs_fit_in_regions_with_no_retention`.
+**What is left.** A share shrinks to an eighth at most, by choice. And a node does not know which of its newest entries a topic will keep.
 
-**Tried and undone.** The second limit at first applied with no retention too. There it counted the backlog only since the node started, or last reached every region, and an independent test filled both regions by restarting them (`a_restart_in_a_split_renews_the_share.py`). It also [refused appends after a repair](bug-3746-a-repair-in-a-split-refused-appends.md), on disks with room. The stored baseline that retention uses might serve here too, but has not been tried.
+**Tried and undone.** The second limit at first applied with no retention too. There it counted the backlog only since the node started, or last reached every region, and an independent test filled both regions by restarting them (`a_restart_in_a_split_renews_the_share.py`). It also [refused appends after a repair](bug-3746-a-repair-in-a-split-refused-appends.md), on disks with room.
 
-**The test.** `backlogs_fit_beside_the_entries_that_stay`. Mutant 3741.
+**The tests.** Those named `backlogs_fit_…`, and `restarts_in_a_split_neither_renew_a_share_nor_forget_a_smaller_region`. Mutants 3741 and 4437 to 4439.

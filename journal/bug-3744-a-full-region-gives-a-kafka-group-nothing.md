@@ -1,15 +1,11 @@
 # BUG-3744: a full region gives a Kafka group nothing
 
-2027-01-09. Severity: low. Status: **open**.
+2027-01-09. Severity: low. Status: fixed.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of full disks filled a region's share in a split. A Kafka consumer that then joined a group got no records. 0.5.0 does the same, and so did native groups.
 
-**What happens.** While a region refuses appends for lack of room, a Kafka consumer that joins a group gets no records.
+**The cause.** The coordinator tells a member nothing that `_kafka.groups` lacks, and its appends were refused like any other.
 
-**How to avoid it.** Free some space, or have the consumer assign its partitions.
+**The fix, on 2027-01-10.** A full disk [keeps room](740-room-for-control-and-for-the-smallest-region.md) for groups' logs, and lets one be created.
 
-**How it showed.** An independent test of full disks filled a region's share in a split. 0.5.0 does the same.
-
-**The likely cause.** The coordinator tells a member nothing that `_kafka.groups` lacks, and its appends are refused like any other. It has not been traced, and no fix has been tried.
-
-**The test.** `a_full_region_gives_a_kafka_group_nothing.py` is expected to fail.
+**The tests.** `a_full_region_gives_a_kafka_group_nothing.py`, and `a_group_begins_and_commits_in_a_full_region` with mutant 3744.

@@ -8,6 +8,6 @@
 
 **The fix.** That part was undone: a region with no retention has no share, as in 0.5.0.
 
-**The cost.** Such regions can again fill up in a split, which stays open as BUG-3741.
+**The cost.** Such regions can again fill up in a split, which stayed open as BUG-3741 until [journal 740](740-room-for-control-and-for-the-smallest-region.md) left repairs out of the count.
 
 **The test.** `a_repair_in_a_split_refuses_appends_with_no_retention.py`, which failed in both of its finder's runs without the fix.

@@ -12,4 +12,6 @@
 
 **Cause,** from reading. A region obeys a deletion once it has the entries before it, and a full one takes none.
 
-**Test.** `a_deletion_never_frees_a_full_region.py` in `testing/reproductions`. No fix has been tried.
+**Test.** `a_deletion_never_frees_a_full_region.py` in `testing/reproductions`.
+
+**Why it is open.** The wait is invariant K7. Each way round it loses entries or stops the other regions: see [journal 740](740-room-for-control-and-for-the-smallest-region.md#a-deletion-does-not-go-ahead-of-the-backlog).

@@ -10,7 +10,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** With retention, a region that is cut off refuses appends once its backlog takes a share of the disk: a quarter, with three regions. The rest is kept for the other regions' backlogs.
+**What happens.** A region that is cut off refuses appends once its backlog takes a share of the disk: a quarter, with three regions. The rest is kept for the other regions' backlogs.
 
 **How to avoid it.** Size the disks for the longest split, or use a bucket.
 
@@ -27,7 +27,7 @@ A refused connection does not prove a crash, since a firewall can refuse one too
 **What to do.** Give a region five nodes. Its controller then has five members, and every lane keeps a replica. `appends_go_on_whichever_two_of_five_or_six_nodes_fail` crashes, and also freezes, each pair of five and of six nodes. Every lane
 takes an append within 3 s, and nothing is lost. Until the failed nodes' records are copied, some have only one copy.
 
-## A long split with retention
+## A long split
 
 **Why no fix exists.** A region must keep each entry until every other has it, and disks are finite. So without a bucket, some length of split stops appends in any design.
 

@@ -107,10 +107,6 @@ impl Options {
         self.compact_after.is_some_and(|after| Duration::from_millis(wall_ms.abs_diff(since_ms)) >= after)
     }
 
-    pub(crate) fn has_retention(&self) -> bool {
-        self.retain_bytes.is_some() || self.retain_age.is_some()
-    }
-
     pub(crate) fn retain_ms(&self) -> Option<u64> {
         self.retain_age.map(|age| age.as_millis().try_into().unwrap_or(u64::MAX))
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use ring::digest::{SHA256, digest};
@@ -65,6 +66,17 @@ pub const SNAPSHOT_SHARDS: u32 = 1 + MAX_ORIGINS as u32;
 
 /// The most topics in one answer.
 pub const TOPICS_PER_PAGE: u32 = 256;
+
+impl Shard {
+    /// Whether its entries are *control records*, for which a full disk keeps room: it is a consumer group's log, or the
+    /// index of some snapshots. The id of a native group's log does not show that, so the caller must say.
+    pub fn is_control(self, is_group_log: impl FnOnce(TopicId) -> bool) -> bool {
+        static KAFKA_GROUPS: LazyLock<Option<TopicId>> =
+            LazyLock::new(|| TopicId::of(KAFKA_GROUPS_TOPIC).ok());
+        (self.holds_snapshots() && self.number() == 0)
+            || self.topic().is_some_and(|topic| Some(topic) == *KAFKA_GROUPS || is_group_log(topic))
+    }
+}
 
 /// A topic that a client asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, Refusal, Shard, Shards, TopicId};
+use sennit_wire::{Epoch, GROUP_PREFIX, Refusal, Shard, Shards, TopicId};
 
 use super::append::KeySpread;
 use super::{Destination, Topic};
@@ -53,6 +53,11 @@ impl KnownTopics {
     #[inline]
     pub fn is_deleted(&self, shard: Shard) -> bool {
         self.deleted > 0 && shard.topic().and_then(|id| self.get(&id)).is_some_and(Topic::is_deleted)
+    }
+
+    /// See [`Shard::is_control`].
+    pub(super) fn is_control(&self, shard: Shard) -> bool {
+        shard.is_control(|id| self.get(&id).is_some_and(|topic| topic.name().starts_with(GROUP_PREFIX)))
     }
 
     /// The topic of this id, or one that took a deleted one's name, if it is not known or suspected to have changed.

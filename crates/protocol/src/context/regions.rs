@@ -43,6 +43,8 @@ struct RemoteRegion {
     reported: Option<Time>,
     /// The last node to say that it reaches the region while this one does not, and when.
     referrer: Option<(NodeId, Time)>,
+    /// The room for each lane that each of its nodes last told of.
+    rooms: BTreeMap<NodeId, u64>,
     missed_pings: u32,
     is_recreated: bool,
     /// An origin of which it has admitted another history than this region has.
@@ -152,6 +154,18 @@ impl RemoteRegions {
         route.map_or(&[], |route| &route.replicas)
     }
 
+    /// The room that a region in reach has for backlogs of this node's lanes. A lane can go on without its fullest members.
+    pub(super) fn room_for_own_lanes(ctx: &NodeContext, origin: Origin) -> Option<u64> {
+        let region = ctx.known.regions.regions.get(&origin).filter(|it| it.is_reachable(ctx.now))?;
+        let of_lane = |(lane, _)| {
+            let replicas = ctx.known.regions.replicas(origin, lane).iter();
+            let mut rooms = Vec::from_iter(replicas.filter_map(|node| region.rooms.get(node).copied()));
+            rooms.sort_unstable();
+            rooms.get(rooms.len().saturating_sub(ctx.setup.tuning.min_replicas.into())).copied()
+        };
+        ctx.own_lanes().map(of_lane).reduce(|sum, room| Some(sum?.saturating_add(room?)))?
+    }
+
     pub fn nodes(&self, origin: Origin) -> impl Iterator<Item = NodeId> {
         self.regions.get(&origin).into_iter().flat_map(|it| &it.routes.nodes).map(|node| node.id)
     }
@@ -192,7 +206,7 @@ impl RemoteRegions {
         let (turn, known_routes) = (region.turn, region.routes.version);
         let mut nodes = BTreeSet::from_iter(some_of(&routed, turn).chain(some_of(&others, turn)));
         nodes.extend(routed.iter().filter(|node| ctx.known.regions.paths.answers(ctx.now, **node)));
-        nodes.extend(own_lanes(ctx).flat_map(|(lane, _)| ctx.known.regions.replicas(origin, lane)));
+        nodes.extend(ctx.own_lanes().flat_map(|(lane, _)| ctx.known.regions.replicas(origin, lane)));
         for node in nodes {
             Self::send_ping(ctx, origin, node, known_routes);
         }
@@ -228,7 +242,7 @@ impl RemoteRegions {
         }
         let present = Vec::from_iter(ctx.map.present_nodes());
         let mut nodes = BTreeSet::from_iter(some_of(&present, ctx.setup.me.node.0.into()));
-        nodes.extend(own_lanes(ctx).flat_map(|(_, placement)| placement.nodes()));
+        nodes.extend(ctx.own_lanes().flat_map(|(_, placement)| placement.nodes()));
         nodes.extend(ctx.map.placement(ctx.setup.layout.epoch_lane()).map(|placement| placement.head().node));
         nodes.remove(&ctx.setup.me.node);
         for node in nodes {
@@ -300,6 +314,7 @@ impl RemoteRegions {
                 deps: admitted_by(ctx, ctx.setup.origin),
                 routes,
                 retired: ctx.map.retired.clone(),
+                room_per_lane: ctx.room_per_lane(),
                 referrals,
                 advert,
             };
@@ -370,6 +385,7 @@ impl RemoteRegions {
         (region.missed_pings, region.reported) = (0, Some(ctx.now));
         region.retired.extend(answer.retired);
         region.has_answered = true;
+        region.rooms.insert(from, answer.room_per_lane);
         region.deps.merge(&answer.deps);
         if let Some(routes) = answer.routes.filter(|routes| supersedes(routes.version, region.routes.version))
         {
@@ -523,8 +539,10 @@ fn some_of(nodes: &[NodeId], turn: usize) -> impl Iterator<Item = NodeId> {
     (turn..turn + PINGED.min(nodes.len())).map(|place| nodes[place % nodes.len()])
 }
 
-fn own_lanes(ctx: &NodeContext) -> impl Iterator<Item = (Lane, &Placement)> {
-    (0..).map(Lane).zip(&ctx.map.lanes).filter(|(_, placement)| placement.has_node(ctx.setup.me.node))
+impl NodeContext {
+    pub(super) fn own_lanes(&self) -> impl Iterator<Item = (Lane, &Placement)> {
+        (0..).map(Lane).zip(&self.map.lanes).filter(|(_, placement)| placement.has_node(self.setup.me.node))
+    }
 }
 
 /// Another incarnation is taken even if it is lower, as it can be once every disk that knew of the

@@ -1,10 +1,14 @@
 //! What a node learns from others, and must still know after a restart. The controller saves it with the map, as the
 //! node's [hard state](crate::state::HardState).
 
-use sennit_wire::{Anchor, SignedCommit};
+use std::collections::BTreeMap;
+
+use sennit_wire::{Anchor, Origin, SignedCommit};
 
 use super::NodeContext;
-use crate::state::{ControllerEpoch, LearnedAddresses, Location, RecentBoots, SeenCommits, SeenSuccessions};
+use crate::state::{
+    ControllerEpoch, LearnedAddresses, Location, RecentBoots, RelativeRoom, SeenCommits, SeenSuccessions,
+};
 
 #[derive(Default)]
 pub(crate) struct Remembered {
@@ -16,6 +20,7 @@ pub(crate) struct Remembered {
     pub location: Option<Location>,
     /// The version that an upgrade was last finalized at, or 0.
     pub peer_version: u32,
+    pub rooms: BTreeMap<Origin, RelativeRoom>,
     /// Some commits have been heard of since they were last saved. They are too frequent to be saved at once.
     pub has_unsaved_commits: bool,
     /// Something here must be saved with this round's write.

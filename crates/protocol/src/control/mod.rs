@@ -518,6 +518,7 @@ impl HardState {
             location: ctx.known.remembered.location.clone(),
             commits: ctx.known.remembered.commits.clone(),
             peer_version: ctx.known.remembered.peer_version,
+            rooms: ctx.known.remembered.rooms.clone(),
             regions: ctx.setup.cluster.regions.iter().map(|region| region.name.clone()).collect(),
         };
         ctx.store.set_hard_state(state.to_versioned_bytes(ctx.store.version()));

@@ -39,7 +39,7 @@ pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES};
 pub use self::lanes::LaneMessage;
 pub(crate) use self::replication::{
-    Ack, AckProbe, CatchUp, CatchUpPart, CommitInfo, LogStatus, Replicate, Subject,
+    Ack, AckProbe, CatchUp, CatchUpPart, CommitInfo, LogStatus, Replicate, Room, Subject,
 };
 pub use self::replication::{ReplicaMessage, ReplicationMessage};
 pub use self::retention::RetentionMessage;

@@ -108,9 +108,19 @@ pub struct Replicate {
 pub(crate) struct Ack {
     pub index: Index,
     pub barrier: u64,
-    pub disk_full: bool,
+    pub room: Room,
     /// It wants to hear of each commit at once.
     pub has_readers: bool,
+}
+
+/// Which appends a disk has room for. The less room, the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) enum Room {
+    #[default]
+    Any,
+    /// The disk counts as full, but takes [control records](sennit_wire::Shard::is_control).
+    ControlOnly,
+    Nothing,
 }
 
 /// A replica's account of its log, given once it has left all older generations.

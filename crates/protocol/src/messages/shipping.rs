@@ -174,6 +174,8 @@ pub(crate) struct RegionPong {
     pub deps: EpochVector,
     pub routes: Option<Routes>,
     pub retired: BTreeSet<Origin>,
+    /// How many bytes of backlogs this node could take for each of its lanes.
+    pub room_per_lane: u64,
     /// One for each region that the caller cannot reach.
     pub referrals: Vec<Referral>,
     /// None if it answers no ping.

@@ -14,7 +14,7 @@ use crate::context::NodeContext;
 use crate::lane::head::{Head, send_to_region};
 use crate::lane::log::{Log, RegionAction, doubt_catalogue};
 use crate::lane::replica::{Replica, WhileHead};
-use crate::messages::{ConnectionId, HeadMessage, LaneTopics};
+use crate::messages::{ConnectionId, HeadMessage, LaneTopics, Room};
 use crate::region::deletions::{DeletionFence, TopicNotice};
 use crate::region::epoch::{
     EpochAdvancer, OldLeases, ask_lanes, change_topic, claim_name, create_topic, delete_topic, loosen_keys,
@@ -274,10 +274,10 @@ fn carry_out(
     let respond = |id, answer: Result<Response, Refusal>| {
         RegionAction::Respond(from, answer.unwrap_or_else(|refusal| Response::Refused { id, refusal }))
     };
-    let (is_disk_full, builder) = (head.is_disk_full(ctx), head.builder());
+    let (room, builder) = (head.disk_room(ctx), head.builder());
     Some(match request {
         Request::CreateTopic { id, topic } => {
-            respond(id, create_topic(ctx, builder, id, principal, &topic, is_disk_full))
+            respond(id, create_topic(ctx, builder, id, principal, &topic, room))
         }
         Request::ChangeTopic { id, topic, digest, change } => {
             let answer = change_topic(ctx, builder, id, topic, digest, &change);
@@ -293,7 +293,7 @@ fn carry_out(
             RegionAction::Respond(from, delete_topic(ctx, builder, id, topic))
         }
         Request::ResizeTopic { id, topic, shards } => {
-            respond(id, resize_topic(ctx, builder, id, (topic, shards), is_disk_full))
+            respond(id, resize_topic(ctx, builder, id, (topic, shards), room != Room::Any))
         }
         Request::LoosenKeys { id, shard, stride } => {
             respond(id, loosen_keys(ctx, builder, id, shard, stride))
@@ -325,7 +325,7 @@ fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl Ra
         .filter(|(_, it)| log.state.catalogue.may_announce(ctx, &it.definition));
     let mut news = LaneTopics::default();
     for (&id, topic) in topics {
-        news.counts.push((id, ShardCount::of(&topic.definition).0));
+        news.counts.push((id, ShardCount::for_lanes(&topic.definition, ctx.store.version()).0));
         if topic.definition.options.raised_to > 0 && !topic.is_deleted() {
             news.raised.push((
                 id,

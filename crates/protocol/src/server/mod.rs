@@ -127,6 +127,7 @@ impl Server {
             commits,
             location,
             peer_version,
+            rooms,
             ..
         } = saved;
         successions.truncate(|stream| store.tip(stream).position.index);
@@ -136,6 +137,7 @@ impl Server {
             commits,
             location,
             peer_version,
+            rooms,
             ..Remembered::default()
         };
         let mut ctx = NodeContext {
@@ -159,7 +161,7 @@ impl Server {
                 detours: Default::default(),
                 interval: Interval::new(now, tuning.round),
                 scheduler: Scheduler::default(),
-                disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
+                disk_quota: DiskQuota::new(now.time, baseline, cluster.regions.len() as u8),
             },
             health: HealthMonitor::new(),
             random: fastrand::Rng::with_seed(boot_id.0),
@@ -265,7 +267,7 @@ impl Server {
         ctx.setup.cluster.regions.push(region);
         let count = ctx.setup.cluster.regions.len() as u8;
         ctx.store.set_regions(count);
-        ctx.flow.disk_quota = DiskQuota::new(ctx.flow.disk_quota.baseline, count);
+        ctx.flow.disk_quota.baseline = ctx.flow.disk_quota.baseline.among(count);
         ctx.update_disk_quota();
         ctx.known.regions.forget_agreements();
         ctx.known.remembered.is_stale = true;

@@ -195,6 +195,7 @@ impl Server {
         ctx.tick_detours();
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
+        ctx.compare_rooms();
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
         self.replicas.iter_mut().for_each(|replica| replica.tick(ctx));
         let epoch_replica = epoch_lane_mut(ctx, &mut self.replicas);

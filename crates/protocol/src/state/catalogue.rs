@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Decoder, Encoder, Epoch, Lane, MAX_ORIGINS, Malformed, Origin, Principal, Retain, Schema, Shard,
-    TopicDefinition, TopicId, Wire,
+    Decoder, Encoder, Epoch, GROUP_PREFIX, Lane, MAX_ORIGINS, Malformed, Origin, Principal, Retain, Schema,
+    Shard, TopicDefinition, TopicId, Wire,
 };
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -278,19 +278,28 @@ pub(crate) struct RaisedTopic {
     pub definition: TopicDefinition,
 }
 
-/// A topic's count of shards, whose top bit is set once it is deleted. So the number only rises.
+/// A topic's count of shards, whose top bit is set once it is deleted. So the number only rises. Until then, the next bit
+/// marks a group's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ShardCount(pub u32);
 
 impl ShardCount {
     const DELETED: u32 = 1 << 31;
+    const GROUP_LOG: u32 = 1 << 30;
 
     pub fn of(topic: &TopicDefinition) -> Self {
         Self(topic.shards | if topic.options.is_deleted { Self::DELETED } else { 0 })
     }
 
+    /// As lanes are told it, on stores of this format.
+    pub fn for_lanes(topic: &TopicDefinition, format: u32) -> Self {
+        let is_group_log = topic.name.starts_with(GROUP_PREFIX) && !topic.options.is_deleted;
+        let mark = if is_group_log && super::legacy::marks_group_logs(format) { Self::GROUP_LOG } else { 0 };
+        Self(Self::of(topic).0 | mark)
+    }
+
     pub fn shards(self) -> u32 {
-        self.0 & !Self::DELETED
+        self.0 & !(Self::DELETED | Self::GROUP_LOG)
     }
 
     /// Zero unless it is deleted.
@@ -318,6 +327,11 @@ impl ShardCounts {
             .topic()
             .map(|topic| self.of(topic))
             .is_some_and(|it| shard.number() >= it.shards() - it.deleted_shards())
+    }
+
+    /// See [`Shard::is_control`].
+    pub fn is_control(&self, shard: Shard) -> bool {
+        shard.is_control(|topic| self.of(topic).0 & ShardCount::GROUP_LOG != 0)
     }
 
     pub fn is_deleted(&self, shard: Shard) -> bool {

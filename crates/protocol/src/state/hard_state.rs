@@ -30,6 +30,8 @@ pub(crate) struct HardState {
     pub regions: Vec<String>,
     #[wire(since = 6)]
     pub peer_version: u32,
+    #[wire(since = 8)]
+    pub rooms: BTreeMap<Origin, RelativeRoom>,
 }
 
 /// Where a node's data is. A copy of it that exists beside the original is in another folder, or at another address (O17).
@@ -109,6 +111,33 @@ pub(crate) struct LearnedAddress {
     pub listed: Option<NodeInfo>,
 }
 
+/// Another region's room for backlogs, in sixteenths of this node's when they were last in touch.
+///
+/// It is a ratio so that growing a disk in a split still lets appends go on. It is at least an eighth, so that a region which
+/// was full when it failed does not stop the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct RelativeRoom(u8);
+
+impl RelativeRoom {
+    const WHOLE: u8 = 16;
+
+    pub fn new(their_bytes: u64, own_bytes: u64) -> Self {
+        let nearest = (their_bytes / (own_bytes / u64::from(2 * Self::WHOLE)).max(1)).div_ceil(2);
+        let parts = if their_bytes < own_bytes { nearest } else { Self::WHOLE.into() };
+        Self(parts.clamp((Self::WHOLE / 8).into(), Self::WHOLE.into()) as u8)
+    }
+
+    pub fn of(self, own_bytes: u64) -> u64 {
+        own_bytes / u64::from(Self::WHOLE) * u64::from(self.0)
+    }
+}
+
+impl Default for RelativeRoom {
+    fn default() -> Self {
+        Self(Self::WHOLE)
+    }
+}
+
 /// A new region is owed the whole log, and that must not stop appends, so only growth counts. This
 /// is kept on disk, or each restart in a split would lend the node another share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -116,4 +145,11 @@ pub(crate) struct Baseline {
     pub regions: u8,
     /// The least that retention has had to hold back since the cluster has had so many regions.
     pub min_bytes: u64,
+}
+
+impl Baseline {
+    /// It begins afresh if the cluster has gained a region.
+    pub fn among(self, regions: u8) -> Self {
+        if self.regions == regions { self } else { Self { regions, min_bytes: u64::MAX } }
+    }
 }

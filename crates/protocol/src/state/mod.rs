@@ -51,7 +51,7 @@ pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterFence, WriterName
 pub(crate) use self::entry_times::EntryTimes;
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
 pub(crate) use self::hard_state::{
-    Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots,
+    Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots, RelativeRoom,
 };
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, Overrule, RunName};

@@ -255,6 +255,7 @@ impl Store {
         let lsn = placed.lsn;
         self.checkpoints.is_occupied = true;
         let record = self.catalog.index(placed);
+        self.count_shippable(&record);
         let log = self.catalog.stream(record.header().stream);
         log.grown_bytes += record.bytes().len() as u64;
         let before = log.cache.bytes();

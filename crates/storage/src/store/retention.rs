@@ -254,14 +254,14 @@ impl Store {
         }
     }
 
-    /// How much retention, if there is any, may not drop because some region has yet to admit it or it
+    /// How much neither retention nor a trim may drop, because some region has yet to admit it or it
     /// is not yet committed. One segment's worth is left out, since there is that even when all is well.
-    pub fn held_back_bytes(&self) -> Option<u64> {
-        let mut held_bytes = self.options.has_retention().then(|| self.backlog_bytes())?;
+    pub fn held_back_bytes(&self) -> u64 {
+        let mut held_bytes = self.backlog_bytes();
         if self.options.has_bucket && held_bytes > self.options.full_segment_bytes() {
             held_bytes = held_bytes.min(self.unarchived_bytes());
         }
-        Some(held_bytes.saturating_sub(self.options.full_segment_bytes()) + self.tail_bytes())
+        held_bytes.saturating_sub(self.options.full_segment_bytes()) + self.tail_bytes()
     }
 
     /// The size of the files with entries that some region has yet to admit, less the history that repairs put among those.

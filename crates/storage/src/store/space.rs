@@ -2,6 +2,8 @@
 
 use std::io;
 
+use sennit_wire::{LARGE_RECORD_BYTES, Record};
+
 use super::Store;
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
@@ -9,10 +11,12 @@ use crate::job::JobKind;
 use crate::job::background::Ballast;
 use crate::job::write::Written;
 use crate::writer::WriteBatch;
-use crate::{Capacity, Disk, Options};
+use crate::{Capacity, CountedBytes, Disk, Options};
 
 /// A batch of this share of a segment, 512 KiB by default, need not wait for the write before it.
 const LARGE_BATCHES_PER_SEGMENT: u64 = 512;
+
+const SAMPLED_SEGMENTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Space {
@@ -29,6 +33,7 @@ pub struct SpaceTracker {
     pub capacity: Capacity,
     /// The packs, and the rolled segments with their indexes.
     rolled_bytes: u64,
+    shippable_bytes: u64,
     pub ballast: Ballast,
     /// Before it was fitted to the disk. The ballast is for the writes in flight, which are no smaller on a small disk.
     configured_segment_bytes: u64,
@@ -46,6 +51,7 @@ impl SpaceTracker {
         Ok(Self {
             capacity,
             rolled_bytes: 0,
+            shippable_bytes: 0,
             ballast,
             configured_segment_bytes: options.segment_bytes,
             has_ballast,
@@ -75,10 +81,34 @@ impl Store {
 
     /// How much more it can take before it is inside its reserve.
     pub fn spare_bytes(&self) -> u64 {
-        let spare_bytes = self
-            .free_bytes()
-            .saturating_sub(self.options.reserve_on(self.space_tracker.capacity.total_bytes));
-        if self.writer.is_stuck() { 0 } else { spare_bytes }
+        self.free_bytes_beyond(self.options.reserve_on(self.space_tracker.capacity.total_bytes))
+    }
+
+    /// How much more it can take of the small records by which groups run and disks are freed. They may go a sixteenth of
+    /// the reserve further than copies, so that no backlog can take their room. The rest is for compaction.
+    pub fn spare_control_bytes(&self) -> u64 {
+        let reserve_bytes = self.options.reserve_on(self.space_tracker.capacity.total_bytes);
+        self.free_bytes_beyond(reserve_bytes / 2 - self.control_bytes())
+    }
+
+    pub fn control_bytes(&self) -> u64 {
+        self.options.reserve_on(self.space_tracker.capacity.total_bytes) / 16
+    }
+
+    /// How much room another region needs for what the streams have grown by since the store was opened. Repairs add nothing.
+    pub fn shippable_bytes(&self) -> u64 {
+        self.space_tracker.shippable_bytes
+    }
+
+    /// Small records are shipped in bundles, which are not compressed.
+    pub(super) fn count_shippable(&mut self, record: &Record) {
+        let may_be_bundled = record.plain_bytes() < LARGE_RECORD_BYTES;
+        let bytes = if may_be_bundled { record.plain_bytes() } else { record.bytes().len() };
+        self.space_tracker.shippable_bytes += bytes as u64;
+    }
+
+    fn free_bytes_beyond(&self, kept_bytes: u64) -> u64 {
+        if self.writer.is_stuck() { 0 } else { self.free_bytes().saturating_sub(kept_bytes) }
     }
 
     /// Spare room that lanes would not soon use up: as much again as its reserve, or half of its room if that is less.
@@ -91,6 +121,21 @@ impl Store {
         let disk_bytes = self.used_bytes().saturating_add(self.free_bytes());
         let reserve = self.options.reserve_on(self.space_tracker.capacity.total_bytes);
         disk_bytes.min(self.options.max_bytes.unwrap_or(u64::MAX)).saturating_sub(reserve)
+    }
+
+    /// About how much of the disk the entries that `retain_bytes` keeps take, and so how much it frees as others come.
+    ///
+    /// It counts entries before compression. So this goes by the best compressed of a sample of the files.
+    pub fn retained_disk_bytes(&self) -> u64 {
+        let Some(retain_bytes) = self.options.retain_bytes else { return 0 };
+        let segments = &self.catalog.segments;
+        let at_its_ratio = |segment: &Segment| {
+            let counted = segment.extents.iter().map(|it| it.counted).sum::<CountedBytes>().largest();
+            let disk_bytes = segment.rolled.map_or(self.writer.segment_bytes(), |_| segment.disk_bytes());
+            (u128::from(retain_bytes) * u128::from(disk_bytes)).checked_div(counted.into())?.try_into().ok()
+        };
+        let sample = segments.values().step_by(segments.len() / SAMPLED_SEGMENTS + 1);
+        sample.filter_map(at_its_ratio).fold(retain_bytes.min(self.used_bytes()), u64::min)
     }
 
     /// The largest append that the log takes: half of what the disk could hold if it had nothing else. An entry that

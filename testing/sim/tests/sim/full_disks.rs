@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use sennit::{Start, Until};
-use sennit_sim::{AppendId, SessionId, Shape, World};
+use sennit::{Retain, Start, Topic, Until};
+use sennit_sim::{AppendId, Process, SessionId, Shape, World};
 use sennit_storage::Space;
-use sennit_wire::{Lane, NodeId, Origin, Refusal};
+use sennit_wire::{Lane, NodeId, Origin, Refusal, Shard};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -322,26 +322,209 @@ fn backlogs_fit_beside_the_entries_that_stay() {
     assert_a_full_split_heals(regions_with_history(Some(3600 * SECOND)), 8);
 }
 
+/// BUG-3741.
 #[test]
-#[ignore = "open bug: BUG-3741"]
-#[should_panic(expected = "it has not healed")]
-fn open_bug_backlogs_fit_in_regions_with_no_retention() {
+fn backlogs_fit_in_regions_with_no_retention() {
     assert_a_full_split_heals(regions_with_history(None), 8);
 }
 
-#[test]
-#[ignore = "open bug: BUG-3741"]
-#[should_panic(expected = "it has not healed")]
-fn open_bug_backlogs_fit_in_a_region_with_less_room_than_the_others() {
-    let mut world = regions_with_history(Some(3600 * SECOND));
+/// East has a sixth of the others' room, and has had time to say so.
+fn regions_with_a_small_one(retain_age: Option<Duration>) -> World {
+    let mut world = regions_with_history(retain_age);
     world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(800_000)));
-    assert_a_full_split_heals(world, 1);
+    world.run_for(3 * SECOND);
+    world
+}
+
+/// BUG-3741.
+#[test]
+fn backlogs_fit_in_a_region_with_less_room_than_the_others() {
+    assert_a_full_split_heals(regions_with_a_small_one(Some(3600 * SECOND)), 1);
+}
+
+fn restart_all(world: &mut World) {
+    let nodes = Vec::from_iter(world.regions().into_iter().flat_map(|region| world.nodes_of(region)));
+    for node in nodes {
+        world.crash(node);
+        world.start(node);
+        world.run_for(SECOND);
+    }
+}
+
+/// BUG-3741.
+#[test]
+fn restarts_in_a_split_neither_renew_a_share_nor_forget_a_smaller_region() {
+    for mut world in [regions_with_history(None), regions_with_a_small_one(None)] {
+        (0..3).for_each(|region| world.isolate(Origin(region)));
+        for _ in 0..3 {
+            restart_all(&mut world);
+            world.run_for(3 * SECOND);
+            (0..3).for_each(|region| _ = append_noise(&mut world, Origin(region), 100, 50_000, STEP));
+        }
+        assert_a_full_split_heals(world, 0);
+    }
+}
+
+#[test]
+fn a_region_that_is_full_does_not_stop_the_others_even_if_it_is_then_cut_off() {
+    let mut world = regions_with_history(None);
+    let east = world.nodes_of(EAST);
+    keep_full(&mut world, &east, 3 * SECOND);
+    assert_eq!(append_noise(&mut world, Origin(1), 5, 1000, STEP), 5);
+    world.isolate(EAST);
+    world.run_for(3 * SECOND);
+    assert_eq!(append_noise(&mut world, Origin(1), 5, 1000, STEP), 5);
+}
+
+/// Appends entries that compress to about a quarter, until one is refused. Returns how many were taken.
+fn append_text(world: &mut World, region: Origin, shard: Shard, count: usize, bytes: usize) -> usize {
+    let (process, mut random) = (world.new_process(region), fastrand::Rng::with_seed(world.now().0));
+    let is_taken = |_: &usize| {
+        let (session, mut noise) = (process.client().session(), vec![0; bytes / 4]);
+        random.fill(&mut noise);
+        world.block_on(&process, async move { session.append(shard, noise.repeat(4)).await }).is_ok()
+    };
+    (0..count).take_while(is_taken).count()
+}
+
+/// BUG-4436.
+#[test]
+fn backlogs_fit_though_the_entries_that_retain_bytes_keeps_are_compressed() {
+    let mut shape = Shape::of(&[3, 3, 3], 1, 1);
+    (shape.storage.max_bytes, shape.storage.reserve_bytes) = (Some(8 << 20), 256 << 10);
+    (shape.storage.retain_bytes, shape.storage.compact_after) = (Some(6 << 20), Some(SECOND / 2));
+    let mut world = World::healthy(shape);
+    let (process, mut random) = (world.new_process(EAST), fastrand::Rng::with_seed(1));
+    for _ in 0..13 {
+        let (session, noise) =
+            (process.client().session(), Vec::from_iter((0..300_000).map(|_| random.u8(..))));
+        world.block_on(&process, async move {
+            let ledger = session.client().create_topic_with("ledger", 1, Retain::Forever).await.unwrap();
+            session.append(&ledger, noise).await.unwrap();
+        });
+        world.run_for(SECOND / 2);
+    }
+    for _ in 0..10 {
+        assert_eq!(append_text(&mut world, EAST, Shard(0), 8, 100_000), 8);
+        world.run_for(SECOND);
+    }
+    assert_a_full_split_heals(world, 8);
+}
+
+/// Small records are shipped and repaired as bundles, which are not compressed.
+#[test]
+fn compressed_records_overfill_no_disk_in_a_heal_or_a_repair() {
+    let mut world = regions_with_history(Some(3600 * SECOND));
+    (0..3).for_each(|region| world.isolate(Origin(region)));
+    world.run_for(3 * SECOND);
+    for region in (0..3).map(Origin) {
+        assert!((50..5000).contains(&append_text(&mut world, region, Shard(0), 5000, 7000)));
+    }
+    let nodes = Vec::from_iter(world.regions().into_iter().flat_map(|region| world.nodes_of(region)));
+    let watch = |world: &mut World| {
+        for _ in 0..2000 {
+            world.run_for(STEP);
+            let used_bytes = nodes.iter().map(|node| world.server(*node).unwrap().store().used_bytes());
+            // Compaction may write one pack beyond a quota, before it frees any room.
+            let most = used_bytes.max().unwrap();
+            assert!(most <= 9 << 20, "a disk has {most} bytes");
+        }
+        assert!(world.status().healthy, "{}", world.status());
+    };
+    world.mend_all();
+    watch(&mut world);
+    world.wipe(NodeId(0));
+    world.start(NodeId(0));
+    watch(&mut world);
+}
+
+/// Two regions, of which east refuses appends: for its share in a split, or because its disks are full.
+fn with_east_full(is_split: bool) -> (World, Process, Topic) {
+    let mut shape = Shape::of(&[3, 3], 1, 1);
+    (shape.storage.max_bytes, shape.storage.reserve_bytes) = (Some(8 << 20), 2 << 20);
+    let mut world = World::healthy(shape);
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let orders = world.block_on(&process, async move {
+        let orders = session.client().create_topic("orders", 1).await.unwrap();
+        session.append(&orders, "order").await.unwrap();
+        orders
+    });
+    if is_split {
+        world.isolate(Origin(1));
+        world.run_for(3 * SECOND);
+    }
+    // Compaction gives some room back.
+    while append_noise(&mut world, EAST, 1000, 30_000, STEP) + append_noise(&mut world, EAST, 1000, 100, STEP)
+        > 0
+    {
+        world.run_for(2 * SECOND);
+    }
+    (world, process, orders)
+}
+
+/// BUG-3744.
+#[test]
+fn a_group_begins_and_commits_in_a_full_region() {
+    for is_split in [false, true] {
+        let (mut world, process, orders) = with_east_full(is_split);
+        // So that no compaction can make room for ordinary appends meanwhile.
+        for node in world.nodes_of(EAST) {
+            let free_bytes = world.server(node).unwrap().store().report().free_bytes;
+            world.fill_disk(node, Some(free_bytes - 500_000));
+        }
+        world.run_for(2 * SECOND);
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            let refused = async || session.append(&orders, "late").await.unwrap_err().refusal();
+            assert_eq!(refused().await, Some(Refusal::DiskFull));
+            let mut member = session.join_group("mailer", &orders, Default::default()).await.unwrap();
+            assert_eq!(member.next_batch(10).await.unwrap().unwrap().len(), 1);
+            assert_eq!(refused().await, Some(Refusal::DiskFull));
+            member.commit().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn control_records_have_a_limit_too_and_the_split_still_heals() {
+    let (mut world, process, _) = with_east_full(true);
+    let session = process.client().session();
+    let taken = world.block_on(&process, async move {
+        let log = session.client().create_topic("_group.flood", 1).await.unwrap();
+        let (mut random, mut taken) = (fastrand::Rng::with_seed(1), 0);
+        while session.append(&log, Vec::from_iter((0..10_000).map(|_| random.u8(..)))).await.is_ok() {
+            taken += 1;
+        }
+        taken
+    });
+    assert!((5..50).contains(&taken), "{taken} were taken");
+    world.mend_all();
+    world.run_for(20 * SECOND);
+    assert!(world.status().healthy, "{}", world.status());
 }
 
 /// BUG-3742.
 #[test]
 fn history_that_is_repaired_in_a_split_is_no_backlog() {
-    let mut world = regions_with_history(Some(3600 * SECOND));
+    assert_repairs_are_no_backlog(regions_with_history(Some(3600 * SECOND)));
+    assert_repairs_are_no_backlog(regions_with_history(None));
+}
+
+/// BUG-3746. A quiet log goes on among the repairs, and both are compacted into the same packs.
+#[test]
+fn a_split_takes_small_appends_long_after_a_repair() {
+    let mut world = regions_with_history(None);
+    world.isolate(EAST);
+    for node in [NodeId(0), NodeId(1)] {
+        assert_eq!(append_noise(&mut world, EAST, 100, 100, 2 * STEP), 100);
+        world.wipe(node);
+        world.start(node);
+        assert_eq!(append_noise(&mut world, EAST, 500, 100, 2 * STEP), 500);
+    }
+}
+
+fn assert_repairs_are_no_backlog(mut world: World) {
     world.isolate(EAST);
     for node in [NodeId(0), NodeId(1)] {
         world.wipe(node);
@@ -350,7 +533,7 @@ fn history_that_is_repaired_in_a_split_is_no_backlog() {
         world.run_for(5 * SECOND);
         let store = world.server(node).unwrap().store();
         assert!(store.used_bytes() > 4_500_000);
-        assert!(store.held_back_bytes() < Some(100_000), "{:?} are held back", store.held_back_bytes());
+        assert!(store.held_back_bytes() < 100_000, "{} are held back", store.held_back_bytes());
     }
     assert_eq!(append_noise(&mut world, EAST, 5, 100, STEP), 5);
 }

@@ -706,6 +706,55 @@ fn assert_earlier_floor_is_used((mut world, processes): (World, Vec<Process>)) {
     assert_eq!(entries_left(&mut world, &processes[0]), 0);
 }
 
+/// East has a snapshot and no floor. Its disks are inside their reserves, as its own appends would leave them.
+fn start_full_with_a_snapshot(west_backlog: usize) -> (World, Vec<Process>) {
+    let (mut world, processes) = start(2, |shape| {
+        (shape.client.timeout, shape.storage.reserve_bytes) = (ms(3000), 16 << 20);
+    });
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+    });
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async move |session| {
+        let (mut pending, mut random, mut data) = (Vec::new(), fastrand::Rng::with_seed(1), [0; 1000]);
+        for _ in 0..west_backlog {
+            random.fill(&mut data);
+            pending.push(session.submit(0, data).await);
+        }
+        for outcome in pending {
+            outcome.await.unwrap();
+        }
+    });
+    fill_east(&mut world, Some(9 << 20));
+    world.mend_all();
+    world.run_for(ms(5000));
+    assert!(world.nodes_of(EAST).iter().all(|node| world.server(*node).unwrap().store().report().full));
+    (world, processes)
+}
+
+/// BUG-483.
+#[test]
+fn a_trim_on_a_full_disk_goes_to_the_newest_snapshot_though_its_client_reaches_only_its_own_region() {
+    let (mut world, processes) = start_full_with_a_snapshot(0);
+    run(&mut world, &processes[0], async |session| trim(&session).await.unwrap());
+    assert_eq!(entries_left(&mut world, &processes[0]), 0);
+}
+
+#[test]
+fn a_trim_whose_record_cannot_come_back_to_a_full_disk_asks_the_other_regions_for_their_groups() {
+    let (mut world, processes) = start_full_with_a_snapshot(10_000);
+    run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(matches!(trimmed, Err(SnapshotError::RegionUnheard(_))), "{trimmed:?}");
+    world.let_reach(&processes[0], WEST);
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert_eq!(trimmed.unwrap().unwrap().left_for, ["mailer"]);
+    run(&mut world, &processes[1], async |session| session.client().delete_group("mailer").await.unwrap());
+    run(&mut world, &processes[0], async |session| trim(&session).await.unwrap());
+    assert_eq!(entries_left(&mut world, &processes[0]), 0);
+}
+
 /// The record by which west admits the floor comes after a backlog that east has no room for.
 #[test]
 fn a_trim_behind_a_snapshot_frees_a_disk_that_has_no_room_for_another_regions_backlog() {

@@ -298,7 +298,9 @@ impl ClientCore {
         let Sender { session, writer, number } = sender;
         let shard = self.view.topics.place(to[0]);
         let lane = self.view.layout.lane_of(shard);
-        if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
+        if let Err(refusal) =
+            self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane, &[shard]))
+        {
             return Ok(self.refuse(sender, refusal));
         }
         self.appends.budget.check(lane, Sequence::Batches)?;
@@ -367,7 +369,7 @@ impl ClientCore {
         let lane = self.view.layout.coordinator(writer, key, tagging.as_deref(), &shards);
         // A keyed append may be a repeat of one that happened, which only its lane can say.
         if key.is_none()
-            && let Err(refusal) = self.check_disk(now, lane)
+            && let Err(refusal) = self.check_disk(now, lane, &shards)
         {
             return Ok(self.refuse(sender, refusal));
         }
@@ -442,8 +444,10 @@ impl ClientCore {
         if self.appends.grants.may_append(shard) { Ok(()) } else { Err(Refusal::Forbidden) }
     }
 
-    fn check_disk(&mut self, now: Time, lane: Lane) -> Result<(), Refusal> {
-        if now < self.appends.budget.lane(lane).disk_full_until { Err(Refusal::DiskFull) } else { Ok(()) }
+    fn check_disk(&mut self, now: Time, lane: Lane, shards: &[Shard]) -> Result<(), Refusal> {
+        let is_paused = now < self.appends.budget.lane(lane).disk_full_until
+            && !matches!(shards, [shard] if self.view.topics.is_control(*shard));
+        if is_paused { Err(Refusal::DiskFull) } else { Ok(()) }
     }
 
     /// What a named writer has already queued came before this, and so goes ahead.

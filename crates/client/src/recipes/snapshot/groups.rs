@@ -1,9 +1,9 @@
 //! Finds how far the consumer groups of all regions let a trim go (S3).
 //!
-//! Usually the trim's record goes round the regions, after which this one has all of their groups. A full disk has room for
-//! neither that record nor their entries, so the client then asks each region itself.
+//! Usually the trim's record goes round the regions, after which this one has all of their groups. A full disk may have no
+//! room for their entries, or even for that record, so the client then asks each region itself.
 
-use sennit_wire::{Bookmark, Origin, Stamp};
+use sennit_wire::{Bookmark, Origin, Report};
 
 use super::Floor;
 use crate::machine::{GatherReports, HearFromRegions, is_retired};
@@ -15,26 +15,43 @@ pub(super) async fn rewind(
     floor: &Floor,
     bookmark: &mut Bookmark,
 ) -> Result<Vec<String>, SnapshotError> {
-    let (mut hear, mut behind) =
-        (HearFromRegions::new(floor.record.map(Stamp::epoch), floor.until_ms), Vec::new());
-    if floor.record.is_none() {
-        let living = living_neighbours(client).await;
-        for &region in &living {
-            behind.extend(rewind_in(client, region, bookmark).await?);
+    let mut behind = match floor.record {
+        None => rewind_in_neighbours(client, floor, bookmark).await?,
+        Some(record) => {
+            match client.shared().run(HearFromRegions::new(Some(record.epoch()), floor.until_ms)).await {
+                Ok(()) => Vec::new(),
+                Err(_) if floor.until_ms.is_none() && reports(client).await.iter().any(|it| it.disk.full) => {
+                    rewind_in_neighbours(client, floor, bookmark).await?
+                }
+                Err(region) => return Err(SnapshotError::RegionUnheard(region)),
+            }
         }
-        hear = hear.except(living);
-    }
-    client.shared().run(hear).await.map_err(SnapshotError::RegionUnheard)?;
+    };
     behind.extend(rewind_here(client, bookmark).await?);
     behind.sort();
     behind.dedup();
     Ok(behind)
 }
 
-async fn living_neighbours(client: &Client) -> Vec<Origin> {
+async fn reports(client: &Client) -> Vec<Report> {
     let answers = client.shared().run(GatherReports::default()).await;
-    let reports = Vec::from_iter(answers.into_iter().filter_map(|(_, report)| report));
-    client.origins().filter(|region| *region != client.origin() && !is_retired(&reports, *region)).collect()
+    answers.into_iter().filter_map(|(_, report)| report).collect()
+}
+
+async fn rewind_in_neighbours(
+    client: &Client,
+    floor: &Floor,
+    bookmark: &mut Bookmark,
+) -> Result<Vec<String>, SnapshotError> {
+    let (reports, mut behind) = (reports(client).await, Vec::new());
+    let living =
+        Vec::from_iter(client.origins().filter(|it| *it != client.origin() && !is_retired(&reports, *it)));
+    for &region in &living {
+        behind.extend(rewind_in(client, region, bookmark).await?);
+    }
+    let hear = HearFromRegions::new(None, floor.until_ms).except(living);
+    client.shared().run(hear).await.map_err(SnapshotError::RegionUnheard)?;
+    Ok(behind)
 }
 
 async fn rewind_in(

@@ -190,7 +190,7 @@ impl Session {
                     let left_for = series.trim_to(floor, &shards).await?;
                     return Ok(Some(Snapshot { left_for, ..newest }));
                 }
-                // A full disk refuses a new floor, and the earlier one needs no room.
+                // A disk with no room even for control records refuses a new floor, and the earlier one needs no room.
                 Err(SnapshotError::Append(error)) if error.refusal() == Some(Refusal::DiskFull) => {
                     series.trim_to(earlier, &shards).await?;
                     return Err(error.into());

@@ -14,6 +14,7 @@ use sennit_wire::{GROUP_PREFIX, Lane, Layout, Time};
 use super::size::place_at;
 use crate::context::NodeContext;
 use crate::lane::head::Head;
+use crate::messages::Room;
 use crate::state::{CatalogueEntry, GRACE_AGE_MS, LaneState, OrderPlace};
 use crate::timeouts::{GROUP_LOG_GRACE, RETENTION_RESEND_INTERVAL};
 
@@ -57,7 +58,7 @@ pub(super) fn grace_age(state: &LaneState) -> Duration {
 pub(super) fn takes_appends(ctx: &NodeContext, head: &Head) -> bool {
     let needed_bytes = PLACES_BYTES.min(ctx.store.room_bytes() / 64);
     head.is_committing(ctx)
-        && !head.is_disk_full(ctx)
+        && head.disk_room(ctx) == Room::Any
         && ctx.flow.disk_quota.spare_bytes(&ctx.store) >= needed_bytes
 }
 

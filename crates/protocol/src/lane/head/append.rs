@@ -13,7 +13,7 @@ use super::Head;
 use crate::context::NodeContext;
 use crate::diagnostics::QueueSize;
 use crate::lane::log::{OnCommit, PendingAppend};
-use crate::messages::ConnectionId;
+use crate::messages::{ConnectionId, Room};
 use crate::state::{Assurances, Change, DedupStatus};
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
 
@@ -302,11 +302,23 @@ impl Head {
             return Err(if has_others { Refusal::BatchedWithDeleted } else { Refusal::TopicDeleted });
         }
         pending.check_rights(ctx, &self.builder)?;
-        let fits = (self.builder.unsent_bytes() + bytes) as u64
-            <= ctx.flow.disk_quota.spare_bytes(&ctx.store)
-            && bytes as u64 <= ctx.store.max_append_bytes();
         let validated = Validated { count: count as u64, unknown_shard };
-        if fits && !self.pipeline.is_disk_full(ctx) { Ok(validated) } else { Err(Refusal::DiskFull) }
+        if self.fits_on_disks(ctx, &append.body, bytes) { Ok(validated) } else { Err(Refusal::DiskFull) }
+    }
+
+    fn fits_on_disks(&self, ctx: &NodeContext, body: &Body, bytes: usize) -> bool {
+        let (room, unsent_bytes) = (self.pipeline.room(ctx), (self.builder.unsent_bytes() + bytes) as u64);
+        // A topic that the lane has yet to hear of may be a group's log. The append waits for that, and is judged again.
+        let known = &self.builder.state.shard_counts;
+        let may_be_control = |shard| known.is_control(shard) || known.lacks(shard);
+        let is_control = || match body {
+            Body::Batch(batch) => batch_entries(batch).flatten().all(|(shard, _)| may_be_control(shard)),
+            Body::Atomic { shards, .. } => matches!(shards[..], [shard] if may_be_control(shard)),
+            Body::Run(..) | Body::Keyed(..) | Body::Claim(..) => false,
+        };
+        bytes as u64 <= ctx.store.max_append_bytes()
+            && (room == Room::Any && unsent_bytes <= ctx.flow.disk_quota.spare_bytes(&ctx.store)
+                || room <= Room::ControlOnly && unsent_bytes <= ctx.spare_control_bytes() && is_control())
     }
 
     /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.

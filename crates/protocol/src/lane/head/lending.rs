@@ -7,6 +7,7 @@ use super::Head;
 use crate::context::NodeContext;
 use crate::lane::log::{RecordBuilder, RegionAction, RunPlace};
 use crate::messages::ConnectionId;
+use crate::messages::Room;
 
 /// How a generation began.
 #[derive(Clone, Copy, Debug)]
@@ -43,8 +44,8 @@ impl Head {
         !self.pipeline.is_empty()
     }
 
-    pub fn is_disk_full(&self, ctx: &NodeContext) -> bool {
-        self.pipeline.is_disk_full(ctx)
+    pub fn disk_room(&self, ctx: &NodeContext) -> Room {
+        self.pipeline.room(ctx)
     }
 
     pub fn draft(&self) -> &RecordBuilder {

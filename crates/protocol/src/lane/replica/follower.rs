@@ -167,7 +167,7 @@ impl Follower {
             self.ack.index = index;
             self.unsynced.pop_front();
         }
-        self.ack.disk_full = ctx.is_disk_full();
+        self.ack.room = ctx.room();
         self.ack.has_readers = ctx.stream_users.tailed_lanes.contains(&log.lane);
         if self.sent_ack.replace(self.ack) != Some(self.ack) {
             log.send(ctx, self.head, self.generation, ReplicationMessage::Ack(self.ack));

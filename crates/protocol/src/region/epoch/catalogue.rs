@@ -24,6 +24,7 @@ use sennit_wire::{
 use super::raises::needs_fence;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{RecordBuilder, RegionAction};
+use crate::messages::Room;
 use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit, legacy};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
@@ -33,7 +34,7 @@ pub(crate) fn create_topic(
     id: u64,
     principal: Principal,
     new: &NewTopic,
-    is_disk_full: bool,
+    room: Room,
 ) -> Result<Response, Refusal> {
     let (first, mut definition) = new.define(ctx.setup.origin).map_err(|_| Refusal::Malformed)?;
     definition.is_numbered_apart = legacy::stores_numberings(ctx.store.version());
@@ -46,6 +47,7 @@ pub(crate) fn create_topic(
         }
         Some((last, _)) => last,
     };
+    let is_group_log = new.name.starts_with(GROUP_PREFIX) || new.name == KAFKA_GROUPS_TOPIC;
     let named = known.get(&topic).map_or(&definition, |it| &it.definition).options.group_topics.as_ref();
     let group_topics = named.map(|named| named | &new.group_topics);
     let is_news = known.get(&topic).is_none_or(|it| it.definition.options.group_topics != group_topics);
@@ -61,7 +63,7 @@ pub(crate) fn create_topic(
         let is_counted = if is_admin { is_full } else { principal != Principal::UNLIMITED };
         if is_full && !is_admin || is_counted && created >= MAX_TOPICS_PER_TOKEN {
             return Err(Refusal::TooManyTopics);
-        } else if is_disk_full {
+        } else if room > if is_group_log { Room::ControlOnly } else { Room::Any } {
             return Err(Refusal::DiskFull);
         }
         reached!("a head began to create a topic");
@@ -70,7 +72,7 @@ pub(crate) fn create_topic(
         if is_counted {
             change(ctx, builder, CatalogueChange::CreatedBy(principal));
         }
-    } else if new.name.starts_with(GROUP_PREFIX) || new.name == KAFKA_GROUPS_TOPIC {
+    } else if is_group_log {
         // Each member asks for what its topic needs. Whoever came first needed no grant to trim, and must not shorten that.
         let known = &known[&topic].definition;
         let retention = known.retention.created_again(definition.retain());
@@ -82,6 +84,9 @@ pub(crate) fn create_topic(
             tracing::info!(name = new.name, retain = %new.retain, shards, "extending a group's log");
             let options = TopicOptions { group_topics, ..known.options.clone() };
             log(ctx, builder, TopicDefinition { retention, shards, options, group_life, ..known.clone() });
+        } else {
+            // An older release did not tell the lanes that it is a group's.
+            announce(ctx, builder, &known.clone());
         }
     }
     Ok(builder.answer_lookup(ctx, id, topic))
