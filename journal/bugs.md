@@ -477,11 +477,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | **open** | Older entries left no room for a heal |
 | [3742](bug-3742-repaired-history-counted-as-backlog.md) | high | fixed | In a split, repaired history counted as backlog |
 | [3743](bug-3743-a-live-group-expires-at-a-heal.md) | high | fixed | A group with a live member lost its places at a heal |
-| [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | **open** | A full region gives a Kafka group nothing |
+| [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | fixed | A full region gives a Kafka group nothing |
 | [3745](bug-3745-unreadable-entries-pushed-out-the-log.md) | critical | fixed | Remote entries that nobody could read pushed out the log |
 | [3746](bug-3746-a-repair-in-a-split-refused-appends.md) | medium | fixed | With no retention, a repair in a split refused appends |
 | [3760](bug-3760-a-first-map-opened-a-lane-on-empty-disks.md) | medium | fixed | A region's first map opened a lane on empty disks |
-| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | **open** | Questions between two regions' heads had no relay |
+| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | fixed | Questions between two regions' heads had no relay |
 | [3762](bug-3762-the-checker-blamed-a-split-for-an-idle-reader.md) | low | fixed | The checker blamed a split for a reader that was not being asked |
 | [3780](bug-3780-was-committed-affirmed-lost-numbers.md) | critical | fixed | After an overrule, `was_committed` said yes of lost numbers |
 | [3781](bug-3781-clients-were-not-told-of-an-overrule.md) | critical | fixed | Clients that had seen an overruled lane's lost entries were not told |
@@ -574,6 +574,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4410](bug-4410-a-new-node-led-no-lane.md) | medium | fixed | A node that was added after a burst led no lane |
 | [4411](bug-4411-a-backlog-crawled-over-a-long-round-trip.md) | low | fixed | A backlog crawled over a round trip of 1.5 s |
 | [4412](bug-4412-a-wait-for-a-core-passed-for-a-slow-disk.md) | medium | fixed | A wait for a core passed for a slow disk, and held up a catch-up |
+| [4436](bug-4436-a-share-counted-compressed-entries-as-room.md) | medium | fixed | A split's share counted `retain_bytes` as room on the disk |
 | [4445](bug-4445-no-way-on-after-a-loss-in-a-parent.md) | high | fixed | After a loss in a parent, a reader was sent past all of the child's entries |
 
 <!-- end -->

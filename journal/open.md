@@ -159,8 +159,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
 | [3724](bug-3724-many-places-lock-regions-out-of-a-group.md) | low | With thousands of places, a group in every region admits only one |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
-| [3744](bug-3744-a-full-region-gives-a-kafka-group-nothing.md) | low | A full region gives a Kafka group nothing |
-| [3761](bug-3761-heads-of-two-regions-had-no-relay.md) | medium | Questions between two regions' heads had no relay |
 | [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | One token's connections held a gateway's thread for seconds |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
