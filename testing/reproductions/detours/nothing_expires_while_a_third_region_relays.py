@@ -17,10 +17,10 @@ def scenario(_):
         cluster.cut(["east-1"], ["far-1"])
     time.sleep(2)
     follower = iter(cluster.connect("far").session().read(0, follow=True))
-    cluster.must("append", "--shard", 0, "entry")
+    cluster.must("append", "--region", "east", "--shard", 0, "entry")
     assert next(follower).data == b"entry"
     began = time.monotonic()
-    while (is_kept := cluster.must("read", "--shard", 0, "--from", "oldest")) and time.monotonic() - began < 25:
+    while (is_kept := cluster.must("read", "--region", "east", "--shard", 0, "--from", "oldest")) and time.monotonic() - began < 25:
         time.sleep(0.3)
     print("kept" if is_kept else "gone", f"after {time.monotonic() - began:.0f} s")
     return is_kept
