@@ -26,6 +26,21 @@ The layout and its code are the pack's. The object's directory gains each block'
 - Requests are smaller, so a node has 64 reads of single shards under way, in place of 8. Their threads start when they are needed.
 - A sorted block drops its chunks' checksums. So a block with a chunk that fails its own is written the old way, and stays as damaged as it was.
 
+## Figures
+
+`testing/bucket/replay.py`, on debug builds with four shared cores, so the times are only rough. Each is one run, unless it is a range. The topic has 1,024 partitions in three lanes.
+
+| | Before | After |
+|---|---|---|
+| A replay of 100 MB | Not run | 3.5 to 3.7 s; 1,789 GETs of 101 MB |
+| A replay of 1,000 MB | 15% of it in 120 s; 66,253 GETs of 142,024 MB | 32 to 33 s; 32,200 to 32,700 GETs of 2,075 to 2,190 MB |
+| A quiet topic of 0.2 MB amid that | 2.9 s; 1,002 GETs of 1,905 MB | 0.8 s; 181 to 194 GETs of 1.4 to 5.0 MB |
+| A group of 256 partitions that commits, on 1.2 GB in a mock that answers in 100 ms | Expelled; 51 to 61 times what it consumed | Not expelled; 2.2 times. Commits took 1.7 to 3.6 s. |
+
+**The target of twice is missed for a wide Kafka replay.** In one run the nodes downloaded 2,075 MB and sent the brokers 2,344 MB, for 1,000 MB consumed. So the surplus is not the layout's.
+From reading, it is the broker's [turns](311-consumers-share-a-window.md): after a second, a partition gives up its window and its reader, with up to 3 MiB that nobody has fetched. The disks pay the same.
+A turn could stop reading and last until its window is fetched, but that delays other consumers, and was not tried.
+
 ## What is left
 
 - A page that begins amid a bundle's entries needs the whole block, since the bundle's places count every shard's entries. That happens once for a reader that moves from a disk to the bucket.

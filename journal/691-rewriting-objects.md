@@ -25,6 +25,8 @@ that is left leads to more records than all the later ones. It weighs them by re
 
 **A rewrite stays right while uploads go on,** since it names only earlier objects. An upload does not stay right across a rewrite, so a rewrite is committed between two uploads. A repair ends the pass.
 
+Against versitygw, with `upload_after` at 3 s, deleting a topic of 1,000 MB took the bucket to 0.65 MB within 9 s. That downloaded 1,006 MB in 363 GETs, and uploaded 0.66 MB. One of 100 MB took as long, and 193 GETs.
+
 ## Where it meets other features
 
 | With | What happens |

@@ -23,6 +23,8 @@ So the search by the log's times, which bisects, says where the broker may begin
 The uploader finds the lead, since it expands and compresses every byte anyway, and the head commits it if it has risen. That walks each topic's entries once more, off the protocol's thread. Appends pay nothing.
 The bound covers only what is uploaded, so a search also reads the last `upload_after` or so, from the disks. It comes with a shard's count, so there is no new request.
 
+On a topic of 953 MiB, the offsets of a moment ago cost 42 MiB in 53 GETs, and 41 MiB after a rolling restart. They had cost 870 to 900 MiB.
+
 ## What is left
 
 A search begins at the first record, as before, in a region with no bucket, for a topic that had objects before format 8, and after a restore. Records that are backdated by days are read from the time that is asked for.

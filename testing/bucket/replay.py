@@ -33,9 +33,9 @@ ENVIRONMENT = {
 }
 KAFKA = {"bootstrap.servers": ",".join(f"127.0.0.1:{port + 2000}" for port in PORTS), "log_level": 0}
 COUNTERS = {
-    "GETs": 'sennit_bucket_requests_total{kind="get"',
-    "PUTs": 'sennit_bucket_requests_total{kind="put"',
-    "LISTs": 'sennit_bucket_requests_total{kind="list"',
+    "GETs": 'sennit_bucket_requests_total{.*kind="get"',
+    "PUTs": 'sennit_bucket_requests_total{.*kind="put"',
+    "LISTs": 'sennit_bucket_requests_total{.*kind="list"',
     "bytes down": "sennit_bucket_downloaded_bytes_total",
     "bytes up": "sennit_bucket_uploaded_bytes_total",
 }
@@ -49,12 +49,12 @@ def wait_until(is_done: Callable[[], bool], what: str) -> None:
         time.sleep(0.5)
 
 
-def metrics(*prefixes: str) -> list[int]:
+def metrics(*patterns: str) -> list[int]:
     """The sum of each over the nodes."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     pages = [opener.open(f"http://127.0.0.1:{port + 1000}/metrics").read().decode() for port in PORTS]
     lines = "\n".join(pages).splitlines()
-    return [round(sum(float(it.split()[-1]) for it in lines if it.startswith(prefix))) for prefix in prefixes]
+    return [round(sum(float(it.split()[-1]) for it in lines if re.match(pattern, it))) for pattern in patterns]
 
 
 def measure(label: str, work: Callable[[], str]) -> None:
