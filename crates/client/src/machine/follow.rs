@@ -3,7 +3,8 @@
 //! The context's own stamps never raise the client's clock, and are never sent to a head. Only
 //! answers from heads do that, so a forged context can move nothing.
 //!
-//! A stamp does not say which history it is from, so replicas are then asked to verify its anchor.
+//! A stamp does not say which history it is from, so replicas are then asked to verify its anchor, unless the client has
+//! itself been shown that record.
 
 use std::collections::BTreeMap;
 
@@ -133,7 +134,11 @@ impl Follow {
         for mut claim in std::mem::take(&mut self.claims) {
             let (Claim { stamp, anchor, .. }, view) = (&claim, &ctx.view);
             let (origin, is_bound) = (stamp.origin(), *stamp == lowest_stamp(stamp.origin()));
-            if origin == view.origin && view.is_sure_of(*anchor) {
+            let is_sure = match origin == view.origin {
+                true => view.is_sure_of(*anchor),
+                false => admits(&view.deps, claim.place) && view.history.has_seen_copy(origin, *anchor),
+            };
+            if is_sure {
                 continue;
             } else if view.has_pong && (origin == view.origin || is_bound || admits(&view.deps, *stamp)) {
                 let (stamp, place, anchor) = (*stamp, claim.place, *anchor);

@@ -10,7 +10,10 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Anchor, Epoch, Generation, Lane, Origin, Outage, PerOrigin, Position, Stamp, Time};
+use rustc_hash::FxHashMap;
+use sennit_wire::{
+    Anchor, Epoch, Generation, Lane, Origin, Outage, PerOrigin, Position, Stamp, Stream, Time,
+};
 
 use super::ids::{CallId, Mailbox};
 
@@ -40,6 +43,9 @@ pub struct HistoryCheck {
     pub(super) checks: Vec<CheckState>,
     /// For each other origin, the newest epoch that has an anchor, and that anchor.
     pub(super) remote: PerOrigin<(Epoch, Anchor)>,
+    /// The furthest record that a node has shown it in each remote stream. A node that takes on another history closes its
+    /// connections, or sends routes or an overrule, and each of those empties this.
+    pub(super) copies: FxHashMap<Stream, Position>,
     /// The places and anchors of guards' bookmarks that have been asked about under this controller epoch.
     pub(super) guards: BTreeMap<(Stamp, Anchor), CheckState>,
     /// Those that have yet to be.
@@ -70,6 +76,15 @@ impl HistoryCheck {
         if closed >= self.remote[origin].0 && anchor.position.index > 0 {
             self.remote[origin] = (closed, anchor);
         }
+        let furthest = self.copies.entry(Stream { lane: anchor.lane, origin }).or_default();
+        *furthest = anchor.position.max(*furthest);
+    }
+
+    /// Whether the region's copy has a remote record, by what its nodes have shown. Records of one block are of one history.
+    pub fn has_seen_copy(&self, origin: Origin, Anchor { lane, position }: Anchor) -> bool {
+        self.copies.get(&Stream { lane, origin }).is_some_and(|furthest| {
+            furthest.generation.block() == position.generation.block() && position <= *furthest
+        })
     }
 
     /// Whether a local record's lane has been overruled since it was written, and so may have lost it.

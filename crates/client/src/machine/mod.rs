@@ -363,6 +363,7 @@ impl ClientCore {
         if self.view.routes.version.0 != incarnation {
             self.verify_history(now);
         }
+        self.view.history.copies.clear();
         self.update_outage(now);
         self.calls.wake_all(&mut self.view);
     }

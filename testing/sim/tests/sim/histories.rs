@@ -303,6 +303,37 @@ fn other_history() -> ContextError {
     ContextError::OtherHistory { region: "east".into() }
 }
 
+/// A gateway's client outlives a restore, and has itself been shown the remote record that anchors the bookmark.
+#[test]
+fn a_client_that_made_a_bookmark_asks_about_it_only_once_the_history_may_have_changed() {
+    let mut shape = Shape::of(&[3, 3], 1, 1);
+    shape.client.stops_on_rollback = false;
+    let mut world = World::healthy(shape);
+    append_and_die(&mut world, EAST, 3);
+    world.run_for(SECOND);
+    let backups = [EAST, CENTRAL].map(|region| world.back_up_region(region)).concat();
+    append_and_die(&mut world, EAST, 30);
+    world.run_for(SECOND);
+    let session = world.new_session(CENTRAL);
+    let read = |world: &mut World, start| {
+        let reader = world.read_sets(session, vec![0.into()], (start, None), Until::End);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        let reading = world.reading(reader);
+        reading.ending.clone().unwrap().map(|()| reading.bookmark.clone().unwrap())
+    };
+    let start = Start::Bookmark(read(&mut world, Start::Beginning).unwrap());
+    let questions =
+        world.count_messages(|it| matches!(it.request(), Some(sennit_wire::Request::Verify { .. })));
+    assert!(read(&mut world, start.clone()).is_ok());
+    assert_eq!(questions.count(), 0);
+
+    world.roll_back(&backups);
+    world.run_for(3 * SECOND);
+    append_and_die(&mut world, EAST, 90);
+    world.run_for(SECOND);
+    assert_eq!(read(&mut world, start), Err(ReadError::Bookmark(other_history())));
+}
+
 #[test]
 fn a_bookmark_that_has_delivered_nothing_is_refused_in_another_history() {
     let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
