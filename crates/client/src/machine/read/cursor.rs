@@ -85,7 +85,7 @@ pub struct Cursor {
     pub last: Stamp,
     start: Stamp,
     /// It fetches nothing beyond this, unless the merge needs that.
-    goal: Stamp,
+    pub goal: Stamp,
     first_page_bytes: usize,
     /// The shards that have yet to join it, each with their start. The earliest are last.
     joining: Vec<(Stamp, Vec<Shard>)>,
@@ -193,6 +193,11 @@ impl Cursor {
     /// Tells it where its reader ends in this stream, and how many cursors that has.
     pub fn end_at(&mut self, goal: Stamp, cursors: usize) {
         (self.goal, self.first_page_bytes) = (goal, MAX_FIRST_PAGE_BYTES.min(FIRST_PAGES_BYTES / cursors));
+    }
+
+    /// Whether the merge has taken every entry up to its goal.
+    pub fn has_given_all(&self) -> bool {
+        self.watermark >= self.goal && self.buffer.front().is_none_or(|front| front > self.goal)
     }
 
     /// The watermark beyond which it wants no page.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, PerOrigin, Refusal, Selection, Stamp, StreamState, Time};
+use sennit_wire::{Epoch, Lane, PerOrigin, Refusal, Selection, Stamp, StreamState, Time};
 
 use super::frontier::Frontier;
 use super::place::keep_newer;
@@ -48,6 +48,13 @@ impl EndSearch {
     /// A search that asks afresh, for an owner with another mailbox.
     pub fn restarted(&self, lanes: &[(Lane, Selection)]) -> Self {
         Self::new(lanes, self.seen, self.is_start)
+    }
+
+    /// How far a reader must fetch a local lane, once the end is found. Whatever the lane had acknowledged or delivered is
+    /// at or below its own answer (Q1). A reader must also get past each raise that the end is after (K4).
+    pub fn goal(&self, lane: Lane) -> Stamp {
+        let fence = if self.end.fence > Epoch(0) { Stamp::start_of(self.end.fence) } else { Stamp::ZERO };
+        self.clocks.get(&lane).map_or(Stamp::MAX, |clock| fence.max(*clock)).min(self.end.clock)
     }
 
     /// A lane that the search is waiting for. It may be one that is not read, but has to decide an atomic append.

@@ -92,11 +92,12 @@ impl Merge {
         }
     }
 
-    /// Has it end just after a local record, and fetch no more than that takes.
-    pub fn end_at(&mut self, clock: Stamp, deps: EpochVector) {
+    /// Has it end just after a local record, and fetch no more than that takes. It may end sooner, once it has given all
+    /// that each local lane has up to its `goal`. So it waits for a lane's clock only if an entry does.
+    pub fn end_at(&mut self, clock: Stamp, deps: EpochVector, goal: impl Fn(Lane) -> Stamp) {
         (self.end, self.end_deps) = (Some(clock), Some(deps));
         let count = self.local.len() + self.remote.len();
-        self.local.iter_mut().for_each(|cursor| cursor.end_at(clock, count));
+        self.local.iter_mut().for_each(|cursor| cursor.end_at(goal(cursor.stream.lane), count));
         self.remote.iter_mut().for_each(|cursor| cursor.end_at(admitted(&deps, cursor.stream.origin), count));
         self.admissions.end = Some((clock, deps));
     }
@@ -105,7 +106,7 @@ impl Merge {
     pub fn succeed(&mut self, old: &Self) {
         (self.newest, self.end) = (old.newest, old.end);
         if let Some((clock, deps)) = old.end.zip(old.end_deps) {
-            self.end_at(clock, deps);
+            self.end_at(clock, deps, |_| clock);
         }
     }
 
@@ -234,6 +235,9 @@ impl Merge {
                 break;
             }
         }
+        if self.end_deps.is_some() && self.cursors().all(|cursor| cursor.has_given_all()) {
+            return Err(Stop::Finished);
+        }
         if let Some(stop) = self.cursors().find_map(|it| Some(Stop::Lost(it.loss()?, it.selection.clone()))) {
             return Err(stop);
         }
@@ -279,7 +283,9 @@ impl Merge {
     }
 
     fn set_needs(&mut self, next: Option<SeenAdmission>) {
-        let first_local = self.local.iter().filter_map(|cursor| cursor.buffer.front()).chain(self.end).min();
+        let first_entry = self.local.iter().filter_map(|cursor| cursor.buffer.front()).min();
+        let first_entry = first_entry.filter(|first| *first <= self.end.unwrap_or(Stamp::MAX));
+        let first_local = first_entry.or(self.end);
         let mut remote_fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
         let (admitting, deps) = match next {
             Some(SeenAdmission { epoch: Some(epoch), .. })
@@ -303,8 +309,10 @@ impl Merge {
                 )
             }
         };
-        let local_need = first_local.into_iter().chain(admitting).min().unwrap_or_default();
-        self.local.iter_mut().for_each(|cursor| cursor.need = local_need);
+        let local_need = first_entry.into_iter().chain(admitting).min();
+        for cursor in &mut self.local {
+            cursor.need = local_need.or(self.end.map(|end| end.min(cursor.goal))).unwrap_or_default();
+        }
         self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&deps, cursor.stream.origin));
     }
 }

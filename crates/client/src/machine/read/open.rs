@@ -249,8 +249,8 @@ impl OpenPass {
             }
             let mut reader = self.build(ctx)?;
             reader.merge.newest = end;
-            if self.until == Until::End {
-                reader.merge.end_at(end.clock, end.deps);
+            if let Some(search) = self.search.as_ref().filter(|_| self.until == Until::End) {
+                reader.merge.end_at(end.clock, end.deps, |lane| search.goal(lane));
             }
             return Ok(Some(reader));
         }

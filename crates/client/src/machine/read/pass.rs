@@ -415,7 +415,7 @@ impl Pass {
             && search.poll(ctx, &self.lanes)?
         {
             keep_newer(&mut self.merge.newest, &search.end);
-            self.merge.end_at(search.end.clock, search.end.deps);
+            self.merge.end_at(search.end.clock, search.end.deps, |lane| search.goal(lane));
             (self.end_search, self.stalled_since) = (None, None);
             has_news = true;
         }
