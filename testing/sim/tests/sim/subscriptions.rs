@@ -1,5 +1,7 @@
 //! Readers that share a client. Each gets what it would get alone, and together they cost what they read.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{Start, Until};
@@ -233,6 +235,34 @@ fn reads_from_bookmarks_take_one_page_of_each_stream_and_share_their_question_to
         ends.count()
     );
     scene.finish();
+}
+
+/// Each lane is read as far as its own end, so only an entry can make a poll wait for another lane's clock.
+#[test]
+fn a_poll_that_finds_no_fresh_entry_asks_one_node_and_advances_no_clock() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 3, SHARDS));
+    let (writers, session) = ([EAST, FAR].map(|region| world.new_session(region)), world.new_session(EAST));
+    writers.into_iter().for_each(|writer| _ = world.append_in_turn(writer, 0, 2));
+    world.run_for(SECOND);
+    let mut poll = world.read(session, &[0], Start::Beginning, Until::End);
+    world.run_for(SECOND);
+    let (client, nodes) = (Party::Client(world.client_of(session)), Rc::new(RefCell::new(Vec::new())));
+    let asked = nodes.clone();
+    let advances = world.count_messages(move |it| {
+        asked.borrow_mut().extend(matches!(it.request(), Some(Request::Read(_))).then_some(it.to));
+        it.from == client && matches!(it.request(), Some(Request::AdvanceClock { .. }))
+    });
+    for step in 0..2000 {
+        writers.into_iter().for_each(|writer| _ = world.append(writer, &[1 + step % 2]));
+        world.run_for(Duration::from_micros(500));
+        if step % 23 == 0 {
+            assert_eq!(world.reading(poll).ending, Some(Ok(())));
+            poll = world.resume_reading(session, &world.saved_bookmark(poll).unwrap(), Until::End);
+        }
+    }
+    nodes.borrow_mut().dedup();
+    assert_eq!((advances.count(), nodes.borrow().len()), (0, 1));
+    world.finish();
 }
 
 /// BUG-2761: each cursor gave up joining, since its own read had kept it waiting.
