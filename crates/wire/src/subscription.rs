@@ -1,13 +1,15 @@
 //! A subscription: all that one client follows at one node, as in Kafka's incremental fetch sessions (KIP-227).
 //!
 //! The client says which shards it has begun or ceased to want. The node sends each new chunk once, in an [`Update`] that
-//! also has every stream's watermark and the region's admissions. Both directions are numbered, and a gap in either ends
-//! the subscription.
+//! also has the region's admissions. A stream with nothing new for the client takes a few bytes if it is local, and none if
+//! it is remote. Both directions are numbered, and a gap in either ends the subscription.
 //!
 //! It only ever saves work. It carries nothing but new, ordinary records from memory, and the node ends a stream at the
 //! first sign of anything else. Each reader then goes on with a [`Read`](crate::Read) of its own.
 
-use crate::{Epoch, EpochVector, Fragment, OpenReservation, Selection, Stream, StreamState, Wire};
+use crate::{
+    Epoch, EpochVector, Fragment, Index, Lane, OpenReservation, Selection, Stamp, Stream, StreamState, Wire,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Subscribe {
@@ -49,8 +51,14 @@ pub struct Update {
     pub ended: Vec<Stream>,
     /// What the node has ceased to send, since a chunk did not fit the window. This update may lack some of its chunks.
     pub overrun: Vec<(Stream, Selection)>,
-    /// The streams that have grown or gained shards.
+    /// The streams that have entries, new shards, or a new generation or fence. So that the client has seen all that the
+    /// [quiet](Self::quiet) ones have, one of these has a clock as high as any of theirs.
     pub streams: Vec<StreamUpdate>,
+    /// The other local streams that have grown.
+    pub quiet: Vec<QuietLane>,
+    /// Every wanted entry of these remote epochs has been sent, except in the streams that are `behind`.
+    pub sent_through: EpochVector,
+    pub behind: Vec<Stream>,
     pub admissions: Option<Admissions>,
     /// How long the node now leaves between updates. Pressing it any sooner is of no use.
     pub spacing_us: u32,
@@ -85,6 +93,14 @@ pub struct StreamUpdate {
     pub signature: Option<u64>,
     pub fragments: Vec<Fragment>,
     pub saved_bytes: u64,
+}
+
+/// A local stream has reached this record, with no chunk or open reservation on the wanted shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct QuietLane {
+    pub lane: Lane,
+    pub index: Index,
+    pub clock: Stamp,
 }
 
 /// Every admission that a region made in some consecutive epochs.

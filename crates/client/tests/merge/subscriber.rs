@@ -85,29 +85,48 @@ impl Subscriber {
         if !(self.is_owed || has_entries || !ended.is_empty() || has_grown && now < self.watches_until) {
             return None;
         }
-        let streams = self.feeds.iter_mut().map(|(stream, feed)| {
-            feed.reported = Some(feed.covered);
-            let last = world.records(here, *stream)[..feed.covered].last();
-            let mut header = last.map(Record::header).cloned().unwrap_or_default();
-            header.open_reservations.retain(|it| feed.wanted.wants((), it.shard));
-            StreamUpdate {
-                stream: *stream,
-                through: header.stream_state,
-                open_reservations: header.open_reservations,
-                signature: None,
-                fragments: feed.fragments.drain(..).map(Into::into).collect(),
-                saved_bytes: 0,
-            }
-        });
-        let update = Update {
+        let mut update = Update {
             id: self.id,
             number: self.updates + 1,
             applied: self.applied,
             ended,
-            streams: streams.collect(),
+            sent_through: *admissions.deps(),
             admissions: Some(admissions.tail(self.admissions_through, 3)),
             ..Update::default()
         };
+        let header = |stream: Stream, covered: usize| {
+            world.records(here, stream)[..covered].last().map(Record::header).cloned().unwrap_or_default()
+        };
+        let local = self.feeds.iter().filter(|(stream, _)| stream.origin == here);
+        let newest =
+            local.map(|(stream, feed)| (header(*stream, feed.covered).stream_state.clock, *stream)).max();
+        for (&stream, feed) in &mut self.feeds {
+            let before =
+                feed.reported.replace(feed.covered).map(|covered| header(stream, covered).stream_state);
+            let Header { stream_state: through, mut open_reservations, .. } = header(stream, feed.covered);
+            open_reservations.retain(|it| feed.wanted.wants((), it.shard));
+            let is_behind = stream.origin != here && through.closed < update.sent_through[stream.origin];
+            update.behind.extend(is_behind.then_some(stream));
+            let is_quiet = feed.fragments.is_empty()
+                && open_reservations.is_empty()
+                && before.is_some_and(|it| it.position.generation == through.position.generation);
+            if !is_quiet || is_behind || newest == Some((through.clock, stream)) {
+                let fragments = feed.fragments.drain(..).map(Into::into).collect();
+                update.streams.push(StreamUpdate {
+                    stream,
+                    through,
+                    open_reservations,
+                    fragments,
+                    ..StreamUpdate::default()
+                });
+            } else if stream.origin == here {
+                update.quiet.push(QuietLane {
+                    lane: stream.lane,
+                    index: through.position.index,
+                    clock: through.clock,
+                });
+            }
+        }
         (self.updates, self.is_owed, self.admissions_through) = (update.number, false, admissions.through);
         Some(Response::Update(Box::new(update)))
     }

@@ -31,7 +31,7 @@ use crate::ReadError;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 use crate::machine::page::DecodedPage;
-use crate::machine::subscriptions::Standing;
+use crate::machine::subscriptions::{News, Standing};
 use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
 
 /// A read's window is twice what lately came in this long. With a fixed one, pages could queue on a slow
@@ -314,9 +314,18 @@ impl Cursor {
         self.membership.phase == Phase::Joined
     }
 
-    /// Its next page from the client's subscriptions.
-    pub fn take_shared_page(&self, ctx: &mut OpContext) -> Option<(NodeId, Page)> {
-        ctx.calls.subscriptions.take_page(self.call, self.seen)
+    /// What the client's subscriptions have for it.
+    pub fn take_news(&self, ctx: &mut OpContext) -> News {
+        ctx.calls.subscriptions.take_news(self.call, self.seen, self.watermark)
+    }
+
+    /// Moves on over records of its present generation that have nothing for it.
+    pub fn pass_over(&mut self, index: Index, watermark: Stamp) {
+        if self.buffer.gap.is_none() && watermark > self.watermark {
+            (self.index, self.seen.index) = (self.index.max(index), self.seen.index.max(index));
+            (self.watermark, self.clock) = (watermark, self.clock.max(watermark));
+            self.in_the_way_since = None;
+        }
     }
 
     /// For a reader that follows. The cursor is a member for as long as it keeps up, and its feed does not keep it waiting.

@@ -21,6 +21,7 @@ use super::raises::Raises;
 use super::scope::Scope;
 use crate::ReadError;
 use crate::machine::read_stream::Answered;
+use crate::machine::subscriptions::News;
 use crate::machine::view::View;
 use crate::machine::{ClientCore, Entry, Mailbox, OpContext, SessionState};
 
@@ -468,9 +469,13 @@ impl Pass {
         };
         for cursor in local.iter_mut().chain(remote) {
             if cursor.is_subscribed() {
-                if let Some((node, page)) = cursor.take_shared_page(ctx) {
+                let News { page, quiet_through } = cursor.take_news(ctx);
+                has_news |= page.is_some() || quiet_through.is_some();
+                if let Some((node, page)) = page {
                     accept(ctx, cursor, node, page, None);
-                    has_news = true;
+                }
+                if let Some((index, watermark)) = quiet_through {
+                    cursor.pass_over(index, watermark);
                 }
                 continue;
             }

@@ -15,8 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sennit_wire::{
-    Admissions, FanOut, Fragments, Index, Lane, Malformed, NodeId, Page, Position, Request, Selection, Stamp,
-    Stream, StreamUpdate, SubscriptionChange, Time, Update, chunks, saved_bytes_of, watermark,
+    Admissions, FanOut, Fragments, Index, Lane, Malformed, NodeId, Page, Position, QuietLane, Request,
+    Selection, Stamp, Stream, StreamUpdate, SubscriptionChange, Time, Update, chunks, saved_bytes_of,
+    watermark,
 };
 
 use self::session::Session;
@@ -46,6 +47,17 @@ struct Feed {
     joining: Vec<(u64, CallId)>,
     /// Without its fragments.
     latest: StreamUpdate,
+    /// How far a local stream has gone since then, with nothing for the client.
+    quiet: Option<QuietLane>,
+}
+
+/// What a member's feed has for its cursor.
+#[derive(Default)]
+pub struct News {
+    /// With who sent it. A member's first may repeat entries that its cursor has.
+    pub page: Option<(NodeId, Page)>,
+    /// A later watermark, with no entry before it. For a local stream it comes with its record, and otherwise with zero.
+    pub quiet_through: Option<(Index, Stamp)>,
 }
 
 struct Member {
@@ -56,7 +68,7 @@ struct Member {
     /// The record after which its chunks have gathered, and the watermark there.
     after: Option<(Index, Stamp)>,
     gathered: Fragments,
-    /// Its cursor has taken a page, and so is at one of the feed's own records.
+    /// Its cursor has taken news, and so is at or before one of the feed's own records.
     has_taken: bool,
 }
 
@@ -119,6 +131,7 @@ impl Subscriptions {
             unconfirmed: None,
             joining: Vec::new(),
             latest: StreamUpdate::default(),
+            quiet: None,
         });
         feed.members += 1;
         let new = feed.wanted.add(call, &selection);
@@ -202,34 +215,21 @@ impl Subscriptions {
         }
     }
 
-    /// A covered member's next page, and who sent it. Its first may repeat entries from before `seen`.
-    pub fn take_page(&mut self, call: CallId, seen: Position) -> Option<(NodeId, Page)> {
-        let member = self.members.get_mut(&call)?;
-        let Feed { node, latest: StreamUpdate { through, open_reservations, signature, .. }, .. } =
-            &self.feeds[&member.stream];
-        let is_same_history = member.has_taken || through.position.generation == seen.generation;
-        if !is_same_history {
-            return None;
-        } else if through.position.index <= seen.index {
-            // Its reader is woken only by the first chunk to gather.
-            member.gathered = Fragments::default();
-            return None;
+    /// For a covered member, whose cursor has this record and this watermark.
+    pub fn take_news(&mut self, call: CallId, seen: Position, watermark: Stamp) -> News {
+        let Some(member) = self.members.get_mut(&call) else { return News::default() };
+        let feed = &self.feeds[&member.stream];
+        if !member.has_taken && feed.latest.through.position.generation != seen.generation {
+            return News::default();
         }
-        member.has_taken = true;
-        let open =
-            open_reservations.iter().filter(|reservation| member.selection.contains(reservation.shard));
-        let (fragments, saved_bytes) = member.gathered.take();
-        let page = Page {
-            from: seen.index + 1,
-            through: *through,
-            open_reservations: open.copied().collect(),
-            signature: signature.filter(|_| !fragments.is_empty()),
-            fragments,
-            saved_bytes,
-            at_end: true,
-            ..Page::default()
+        let quiet_through = match feed.quiet {
+            Some(QuietLane { index, clock, .. }) => (index, clock),
+            None => (0, self.sessions[&feed.node].implied_watermark(member.stream)),
         };
-        Some((*node, page))
+        let quiet_through = Some(quiet_through).filter(|(_, implied)| *implied > watermark);
+        let page = member.take_page(&feed.latest, seen).map(|page| (feed.node, page));
+        member.has_taken |= page.is_some() || quiet_through.is_some();
+        News { page, quiet_through }
     }
 
     /// Has the stream's node send updates even without entries, and wakes the reader at the next. Returns until when
@@ -294,6 +294,10 @@ impl Subscriptions {
                 return self.begin_again(now, node, view);
             }
         }
+        for quiet in update.quiet {
+            let feed = self.feeds.get_mut(&Stream { lane: quiet.lane, origin: view.origin });
+            feed.into_iter().filter(|feed| feed.node == node).for_each(|feed| feed.quiet = Some(quiet));
+        }
         if let Some(admissions) = update.admissions {
             view.see_origins(admissions.deps());
             self.admissions.extend(admissions);
@@ -312,10 +316,11 @@ impl Subscriptions {
         mut part: StreamUpdate,
         view: &mut View,
     ) -> Result<(), Malformed> {
+        // Even if nobody wants the stream now, its clock, fence and dependencies stand for those of the quiet ones.
+        view.see_read(part.stream, &part.through, part.signature);
         let Some(feed) = self.feeds.get_mut(&part.stream).filter(|feed| feed.node == node) else {
             return Ok(());
         };
-        view.see_read(part.stream, &part.through, part.signature);
         let mut overrun = Vec::new();
         let mut give = |call: CallId, fragment: &Bytes, range: Range<usize>| {
             let Some(member) = self.members.get_mut(&call).filter(|member| member.after.is_some()) else {
@@ -341,7 +346,7 @@ impl Subscriptions {
             feed.wanted.deal(ranges, |call, stretch| give(call, &fragment, stretch.range));
             checked?;
         }
-        feed.latest = part;
+        (feed.latest, feed.quiet) = (part, None);
         feed.unconfirmed = feed.unconfirmed.filter(|serial| *serial > applied);
         let place = feed.place();
         for (_, call) in feed.joining.extract_if(.., |(serial, _)| *serial <= applied) {
@@ -376,6 +381,32 @@ impl Subscriptions {
 /// A reader that needs an update gives up sooner, by itself.
 fn timeout(view: &View) -> Duration {
     2 * view.tuning.resend_after
+}
+
+impl Member {
+    fn take_page(&mut self, latest: &StreamUpdate, seen: Position) -> Option<Page> {
+        let StreamUpdate { through, open_reservations, signature, .. } = latest;
+        if through.position.index <= seen.index {
+            // Its reader is woken only by the first chunk to gather.
+            if self.gathered.plain_bytes() > 0 {
+                self.gathered = Fragments::default();
+            }
+            return None;
+        }
+        let open = open_reservations.iter().filter(|reservation| self.selection.contains(reservation.shard));
+        let open_reservations = open.copied().collect();
+        let (fragments, saved_bytes) = self.gathered.take();
+        Some(Page {
+            from: seen.index + 1,
+            through: *through,
+            open_reservations,
+            signature: signature.filter(|_| !fragments.is_empty()),
+            fragments,
+            saved_bytes,
+            at_end: true,
+            ..Page::default()
+        })
+    }
 }
 
 impl Feed {

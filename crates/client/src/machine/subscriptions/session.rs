@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use sennit_wire::{RateWindow, Stream, Subscribe, SubscriptionChange, Time, Update};
+use sennit_wire::{
+    Epoch, EpochVector, RateWindow, Stamp, Stream, Subscribe, SubscriptionChange, Time, Update,
+};
 
 use crate::machine::ids::Mailbox;
 
@@ -35,6 +37,9 @@ pub struct Session {
     unanswered: Option<(u64, Time)>,
     watch: Watch,
     pub spacing: Duration,
+    /// As in the last [`Update`].
+    sent_through: EpochVector,
+    behind: Vec<Stream>,
     /// The readers that need a watermark or an admission from it.
     pub waiting: Vec<Mailbox>,
 }
@@ -63,6 +68,8 @@ impl Session {
             unanswered: None,
             watch: Watch::default(),
             spacing: Duration::ZERO,
+            sent_through: EpochVector::default(),
+            behind: Vec::new(),
             waiting: Vec::new(),
         }
     }
@@ -122,6 +129,14 @@ impl Session {
         self.unanswered =
             self.unanswered.filter(|(serial, _)| *serial > update.applied).map(|(serial, _)| (serial, now));
         self.spacing = Duration::from_micros(update.spacing_us.into());
+        self.sent_through = update.sent_through;
+        self.behind.clone_from(&update.behind);
+    }
+
+    /// The watermark that the last update implies for a remote stream.
+    pub fn implied_watermark(&self, stream: Stream) -> Stamp {
+        let epoch = self.sent_through[stream.origin];
+        if epoch == Epoch(0) || self.behind.contains(&stream) { Stamp::ZERO } else { Stamp::end_of(epoch) }
     }
 
     fn keep_alive_at(&self) -> Time {

@@ -71,6 +71,11 @@ impl Source {
             || cutoffs.version > 0 && topics.any(|chunk| cutoffs.of(chunk.shard) > after)
     }
 
+    /// Those on the shards that a subscriber wants.
+    pub fn open_reservations_of(&self, subscriber: ConnectionId) -> impl Iterator<Item = OpenReservation> {
+        self.open_reservations.iter().copied().filter(move |it| self.wanted.wants(subscriber, it.shard))
+    }
+
     pub fn sign(&mut self, ctx: &NodeContext) {
         if self.stream.origin == ctx.setup.origin {
             self.signature =
