@@ -60,6 +60,8 @@ pub struct Update {
     pub sent_through: EpochVector,
     pub behind: Vec<Stream>,
     pub admissions: Option<Admissions>,
+    /// Some of the entries so far wait for a lane's watermark, so another update will follow unasked.
+    pub is_followed: bool,
     /// How long the node now leaves between updates. Pressing it any sooner is of no use.
     pub spacing_us: u32,
     /// The node has many subscribers, and asks them to spread over their lanes' replicas.

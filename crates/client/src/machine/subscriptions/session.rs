@@ -51,6 +51,8 @@ struct Watch {
     ends: Time,
     length_ms: u16,
     needed: Time,
+    /// The node has promised another update, which is waited for until this.
+    promised_by: Time,
 }
 
 impl Session {
@@ -80,12 +82,13 @@ impl Session {
         self.serial + 1
     }
 
-    /// A reader needs a watch. Returns the length of the one to ask for, unless the last is less than half over.
+    /// A reader needs a watch. Returns the length of the one to ask for, unless an update is promised or the last watch is
+    /// less than half over.
     pub fn extend_watch(&mut self, now: Time) -> Option<u16> {
-        let Watch { ends, length_ms, needed } = &mut self.watch;
+        let Watch { ends, length_ms, needed, promised_by } = &mut self.watch;
         let is_frequent = now - *needed < milliseconds(MIN_WATCH_MS);
         *needed = now;
-        if now + milliseconds(*length_ms / 2) < *ends {
+        if now < *promised_by || now + milliseconds(*length_ms / 2) < *ends {
             return None;
         }
         *length_ms = if is_frequent {
@@ -98,7 +101,7 @@ impl Session {
     }
 
     pub fn watch_ends(&self) -> Time {
-        self.watch.ends
+        self.watch.ends.max(self.watch.promised_by)
     }
 
     pub fn request(&mut self, now: Time, watch_ms: u16, members: usize) -> Subscribe {
@@ -129,6 +132,8 @@ impl Session {
         self.unanswered =
             self.unanswered.filter(|(serial, _)| *serial > update.applied).map(|(serial, _)| (serial, now));
         self.spacing = Duration::from_micros(update.spacing_us.into());
+        self.watch.promised_by =
+            if update.is_followed { now + self.spacing + milliseconds(MIN_WATCH_MS) } else { now };
         self.sent_through = update.sent_through;
         self.behind.clone_from(&update.behind);
     }
