@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{SessionId, Shape, World};
-use sennit_wire::{Origin, Request, Response};
+use sennit_wire::{Origin, Request, Response, Wire};
 
 const EAST: Origin = Origin(0);
 const SHARDS: u32 = 800;
@@ -88,6 +88,45 @@ fn a_narrow_tail_is_woken_less_than_twice_for_each_entry() {
     assert!(counts.iter().zip([175, 55, 4]).all(|(count, limit)| *count <= limit), "{counts:?}");
 }
 
+/// For tails of so many shards, each with its own client: the bytes besides entries for each entry, and the updates and
+/// requests for a hundred.
+fn check_lone_tails(width: usize, limits: [usize; 3]) {
+    let mut scene = Scene::new();
+    let readers = Vec::from_iter((0..20).map(|_| {
+        let (session, shards) =
+            (scene.world.new_session(EAST), scene.random.choose_multiple(0..SHARDS, width));
+        scene.world.read(session, &shards, Start::End, Until::Forever)
+    }));
+    scene.append_for_ms(1000);
+    let delivered =
+        |world: &World| readers.iter().map(|it| world.reading(*it).delivered.len()).sum::<usize>();
+    let (before, bytes) = (delivered(&scene.world), Rc::new(Cell::new(0)));
+    let sum = bytes.clone();
+    let updates = scene.world.count_messages(move |it| {
+        let Some(whole @ Response::Update(update)) = it.response() else { return false };
+        sum.update(|bytes| bytes + whole.to_bytes().len() - update.bytes());
+        true
+    });
+    let requests = scene.world.count_messages(|it| matches!(it.request(), Some(Request::Subscribe(_))));
+    scene.append_for_ms(1000);
+    let entries = delivered(&scene.world) - before;
+    let counts = [bytes.get() / entries, updates.count() * 100 / entries, requests.count() * 100 / entries];
+    println!("other bytes for an entry, and updates and requests for a hundred: {counts:?}");
+    assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{counts:?}");
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_tail_of_many_streams_is_sent_little_of_the_quiet_ones() {
+    check_lone_tails(6, [340, 310, 7]);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_tail_with_few_entries_seldom_asks_for_their_watermarks() {
+    check_lone_tails(2, [999, 999, 99]);
+}
+
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_poll_takes_few_requests_and_little_time() {
@@ -114,5 +153,5 @@ fn a_poll_takes_few_requests_and_little_time() {
     }
     let ([p50, p99], requests) = (p50_and_p99(delays), requests.count() * 100 / first.len());
     println!("a hundred polls make {requests} requests, and take {p50:?} to {p99:?}");
-    assert!(requests <= 900 && p99 <= Duration::from_millis(25), "{requests} requests, {p99:?}");
+    assert!(requests <= 780 && p99 <= Duration::from_millis(8), "{requests} requests, {p99:?}");
 }

@@ -11,7 +11,7 @@ use crate::messages::ConnectionId;
 const MAX_UNADMITTED_RECORDS: u64 = 512;
 
 pub(super) struct Source {
-    stream: Stream,
+    pub stream: Stream,
     pub wanted: FanOut<ConnectionId>,
     pub subscribers: usize,
     pub through: StreamState,
