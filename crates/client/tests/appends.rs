@@ -213,7 +213,7 @@ fn an_atomic_append_that_is_stuck_does_not_hold_up_those_that_were_turned_away()
 
 #[test]
 fn a_batch_grows_behind_another_only_while_the_node_lags() {
-    for (lag_ms, batches) in [(0, 5), (20, 1)] {
+    for (lag_ms, batches) in [(0, 5), (20, 2)] {
         let mut script = Script::new(Tuning { batches_in_flight: 8, ..eager() });
         let (_, first) = script.send(0);
         script.sent(300);
@@ -221,15 +221,19 @@ fn a_batch_grows_behind_another_only_while_the_node_lags() {
         let sent = Vec::from_iter((0..5).flat_map(|_| (script.submit(0), script.sent(10)).1));
         assert_eq!(sent.len(), batches);
         script.answer_late(&sent[0], Receipt::Stamped(stamp(11)), lag_ms);
-        assert_eq!(script.sent(0).len(), usize::from(lag_ms > 0), "the four that waited go together");
+        assert_eq!(script.sent(0).len(), usize::from(lag_ms > 0), "the three that waited go together");
+        script.answer_late(&sent[1], Receipt::Stamped(stamp(12)), lag_ms);
+        script.submit(0);
+        assert_eq!(script.sent(10).len(), usize::from(lag_ms == 0), "one waits behind a batch of several");
     }
 }
 
 #[test]
-fn a_crowded_lane_gets_one_batch_at_a_time_for_a_while() {
+fn a_crowded_lane_gets_two_lone_entries_at_a_time_for_a_while() {
     let mut script = Script::new(eager());
     let (_, first) = script.send(0);
     script.hear(Response::Crowded { lane: first.lane, id: first.id });
+    script.send(0);
     script.submit(0);
     assert_eq!(script.sent(100), []);
     script.answer(&first, Receipt::Stamped(stamp(10)));

@@ -46,7 +46,7 @@ pub struct Cadence {
     pub hold: Hold,
 }
 
-/// While it lasts, a lane is sent one batch at a time.
+/// While it lasts, a lane is sent one batch at a time, or two lone entries.
 #[derive(Default)]
 pub struct Hold {
     until: Time,
