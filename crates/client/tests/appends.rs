@@ -230,15 +230,17 @@ fn a_batch_grows_behind_another_only_while_the_node_lags() {
 
 #[test]
 fn a_crowded_lane_gets_two_lone_entries_at_a_time_for_a_while() {
-    let mut script = Script::new(eager());
+    let mut script = Script::new(Tuning { batches_in_flight: 8, ..eager() });
     let (_, first) = script.send(0);
     script.hear(Response::Crowded { lane: first.lane, id: first.id });
-    script.send(0);
     script.submit(0);
-    assert_eq!(script.sent(100), []);
+    assert_eq!(script.sent(10).len(), 1);
+    script.submit(0);
+    assert_eq!(script.sent(90), []);
     script.answer(&first, Receipt::Stamped(stamp(10)));
-    assert_eq!(script.sent(200).len(), 1);
-    script.send(0);
+    assert_eq!(script.sent(160).len(), 1);
+    script.submit(0);
+    assert_eq!(script.sent(10).len(), 1);
 }
 
 #[test]

@@ -124,7 +124,7 @@ fn a_tail_of_many_streams_is_sent_little_of_the_quiet_ones() {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_tail_with_few_entries_seldom_asks_for_their_watermarks() {
-    check_lone_tails(2, [999, 999, 99]);
+    check_lone_tails(2, [500, 600, 15]);
 }
 
 #[test]
