@@ -29,6 +29,18 @@ A packet is the requests that a client sends to one node within 20 µs.
 
 With one shard and three regions, the last change took the packets from 4.7 to 2.7.
 
+On a quiet 32-core machine, with [736](736-updates-leave-out-quiet-streams.md) too, in one run of 8 s on each side. The servers' cores changed by under 2%, except in `narrow`.
+
+| Scene | Poll p50 in ms, before; after | p99 |
+|---|---|---|
+| `narrow` | 12.7; 7.3 | 31.7; 23.6 |
+| `medley` | 13.4; 8.8 | 30.3; 22.9 |
+| `many-polls` | 12.9; 9.7 | 27.4; 24.8 |
+| `guards` | 8.5; 6.9 | 20.2; 20.4 |
+| `polls` | 10.2; 10.8 | **21.5; 28.4** |
+
+`polls` was worse, and its append p99 went from 12.1 to 14.8. That was not traced. Its polls take 165 KB each, so to send them all to one node is the first suspect.
+
 ## Not built
 
 - **An `End` that advances the clock.** The end is not known until every lane has answered, and an advance costs a record. Not to wait at all is cheaper: 97 advances a second are left of 4,100.

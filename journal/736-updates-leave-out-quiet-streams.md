@@ -29,7 +29,7 @@ In the simulator, with 16 lanes, 4,000 shards and a client for each tail. Figure
 |---|--:|--:|--:|--:|---|
 | Before | 22,400 | 24.9 | 26.0 | 7,300 | 17.6; 29.2 |
 | Quiet streams left out | 22,400 | 1.9 | 6.9 | 7,300 | 17.6; 29.2 |
-| Watermarks unasked | 22,400 | 1.9 | 6.9 | 3,200 | 17.2; 26.9 |
+| Watermarks unasked | 23,000 | 1.8 | 7.0 | 2,500 | 17.5; 26.8 |
 
 Those nodes are at their budget of updates. These are not:
 
@@ -37,9 +37,19 @@ Those nodes are at their budget of updates. These are not:
 |---|--:|--:|--:|---|
 | Before | 2,700 | 0.61 | 427 | 13.1; 21.4 |
 | Quiet streams left out | 2,700 | 0.30 | 427 | 13.1; 21.4 |
-| Watermarks unasked | 1,400 | 0.20 | 116 | 13.1; 21.5 |
+| Watermarks unasked | 2,650 | 0.30 | 115 | 13.2; 21.4 |
 
 In one profile of the first scene on each side, lightly optimised and with no encoding, leaving streams out took the node's `send_update` from 2.5% of the samples to 1.6%, and the SDK's `handle_update` from 6.1% to 3.1%.
+
+**A first form did not count a wait for a promised update as a need,** so watches stayed short. That halved the updates of the second scene, to 1,400.
+But a client with a hundred tails then made 5 requests for a hundred entries in place of 1, and was woken 183 times in place of 153.
+
+With that form and [735](735-a-poll-takes-two-round-trips.md), on a quiet 32-core machine, one run of 8 s on each side:
+
+| Scene | Server cores | Generator's cores | Tails' p50 and p99 in ms |
+|---|---|---|---|
+| `narrow` | 13.1; 12.4 | 8.2; 7.8 | 19.5 and 41; 17.3 and 40 |
+| `narrow-tails` | 9.4; 8.7 | 7.7; 7.1 | 14.2 and 130; 13.5 and 103 |
 
 ## What is left
 

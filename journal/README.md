@@ -158,6 +158,7 @@ Older entries use earlier words:
 | 662 | [A record summarizes its entries](662-a-record-summarizes-its-entries.md) | In use |
 | 710 | [Compress once, at the head](710-compress-once-at-the-head.md) | In use |
 | 720 | [Batching behind a node that lags](720-batching-behind-a-node-that-lags.md) | In use |
+| 737 | [A lone entry is not held behind one batch](737-lone-entries-are-not-held.md) | In use |
 | 721 | [A receipt stands for a ping](721-a-receipt-stands-for-a-ping.md) | In use |
 | 722 | [Clients move between threads by load](722-clients-move-by-load.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
