@@ -227,6 +227,11 @@ impl Drop for Script {
 }
 
 impl World {
+    /// Runs until every fault that has been set has fired. A short cut of an idle link would otherwise stop nothing.
+    pub fn await_faults(&mut self) {
+        self.run_until("the faults to fire", |world| world.script.unfired.is_empty());
+    }
+
     /// Has `filter` judge every message from now on, in place of any earlier filter. The test fails
     /// unless it loses, holds or delays at least one. What one lane tells another on the same node
     /// never reaches the network.

@@ -172,6 +172,7 @@ fn under_random_faults_only_one_region_ever_sells() {
                 world.spawn(process, async move { hall.update([&seat], |_| Ok::<_, ()>(&seat)).await }),
             );
             world.run_for(Duration::from_millis(random.u64(..400)));
+            world.await_faults();
         }
         heal(&mut world);
         world.run_for(10 * SECOND);
@@ -293,6 +294,7 @@ fn in_a_split_each_region_sells_the_seats_that_it_owns_and_no_others() {
         assert_eq!(world.block_on(&process, both), Sale::NotOwner);
         assert_eq!(sell(&mut world, region, Declares::Owners, own), Sale::Sold);
     }
+    world.await_faults();
     heal(&mut world);
     assert_eq!(sell(&mut world, EAST, Declares::Owners, "0a"), Sale::Taken);
 }
