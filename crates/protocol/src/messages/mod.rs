@@ -194,12 +194,6 @@ impl PeerMessage {
         Some((*lane, message.generation))
     }
 
-    /// For a simulator's checks: whether it goes to a replica from the controller, and not from another replica.
-    #[doc(hidden)]
-    pub fn is_prefetch_order(&self) -> bool {
-        matches!(self.message, Message::Replica(_, ReplicaMessage { body: ReplicationMessage::Prefetch, .. }))
-    }
-
     /// For a simulator's checks: the deciding lane and generation of each attempt that this aborts.
     #[doc(hidden)]
     pub fn aborted_attempts(&self) -> Vec<(Lane, Generation)> {

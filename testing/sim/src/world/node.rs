@@ -337,7 +337,6 @@ impl World {
             events += 1;
             self.carry_out(id, output);
         }
-        self.checks.fencing.end_round();
         self.charge_cpu(id, cpu.per_round + cpu.per_event * events);
     }
 

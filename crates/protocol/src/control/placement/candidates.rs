@@ -63,6 +63,8 @@ impl Candidates {
         }
         self.order_at = ctx.now + PREFETCH_INTERVAL;
         self.wanted_at.retain(|_, at| ctx.now - *at < PREFETCH_TIMEOUT);
+        // An order names the newest generation, so it must not overtake what this node has said in an earlier one (R3).
+        ctx.flush_outbox();
         for &(node, lane) in self.wanted_at.keys() {
             if let Some(generation) = ctx.map.placement(lane).map(Placement::generation) {
                 ctx.send_to_replica(
