@@ -156,8 +156,8 @@ impl Dev {
         if token.exists() {
             steps.push(format!("export SENNIT_TOKEN=$(cat \"{}\")", token.display()));
         }
-        steps.push(format!("sennit append --shard {shard} hello"));
-        steps.push(format!("sennit read --shard {shard} --region {last}"));
+        steps.push(format!("sennit append --shard {shard} hello --context hello.context"));
+        steps.push(format!("sennit read --shard {shard} --region {last} --context hello.context"));
         steps.push(format!("sennit fault kill {first}-1"));
         if first != last {
             steps.push(format!("sennit fault split {first} {last}"));

@@ -81,6 +81,17 @@ fn the_http_snippets_work_from_curl() {
 
 #[test]
 #[ignore = "needs curl and jq"]
+fn a_transfer_over_http_lands_once() {
+    let terminal = Terminal::new();
+    let _dev = start_small_dev(&terminal);
+    let [transfer] = snippets("docs/guides/other-languages.md", "sh");
+    let printed = terminal.run(&transfer);
+    assert!(printed.contains("status 200\nstatus 409"), "{printed}");
+    assert_eq!(terminal.run("sennit read --shard 7").matches("move 20 from ann to bob").count(), 1);
+}
+
+#[test]
+#[ignore = "needs curl and jq"]
 fn a_group_reads_from_the_command_line_and_over_http() {
     let terminal = Terminal::new();
     let _dev = start_small_dev(&terminal);
