@@ -345,6 +345,7 @@ Older entries use earlier words:
 | 540 | [What each Kafka client does with the codes that Produce can give](540-what-each-client-does-with-a-code.md) | A review |
 | 541 | [What each Kafka client does with the codes of other requests than Produce](541-what-kafka-clients-do-with-other-codes.md) | A review |
 | 515 | [A review of the speed work, and of the fixes beside it](515-a-review-of-the-speed-work.md) | A review |
+| 750 | [Checks that had been loosened, and were restored](750-checks-that-were-restored.md) | A review |
 | 520 | [The last audit of 0.5.0](520-the-last-audit-of-0.5.0.md) | A review |
 | 635 | [CI runs its steps side by side](635-ci-runs-its-steps-side-by-side.md) | In use |
 | 640 | [Mending the benchmark](640-mending-the-benchmark.md) | In use |

@@ -12,3 +12,5 @@ The outbox gathers by peer, so the order left first. The replica said nothing in
 **A wrong guess.** We first thought that a `Seal` had overtaken the `Commit`. But a seal flushes the outbox first.
 
 **Test.** That seed.
+
+**Since 2027-01-10** the controller flushes the outbox before its orders, and the check excuses nothing again: see [750](750-checks-that-were-restored.md).

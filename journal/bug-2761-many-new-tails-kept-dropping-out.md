@@ -9,4 +9,4 @@ And the request that opens the subscription's window came late, so the node drop
 
 **Fix.** Only a cursor that has joined leaves because it is kept waiting. The window is at least 2 KiB for each member.
 
-**Tests.** `tails_join_though_their_own_reads_are_slow` and `many_tails_stay_subscribed_while_their_clients_requests_are_late`. Mutant 2761 fails the second. The first passes without its half of the fix, so no test guards that half.
+**Tests.** `tails_join_though_their_own_reads_are_slow` and `many_tails_stay_subscribed_while_their_clients_requests_are_late`. One mutant 2761 fails the second. The first passes without its half of the fix, so `a_cursor_does_not_give_up_joining_while_its_own_read_is_slow` guards that half, and catches the other.

@@ -3,6 +3,8 @@
 The native readers share one client, and so its subscriptions. Usage: SENNIT_BINARY=... python expiries.py [SEED] [--outages]
 """
 
+import logging
+import re
 import sys
 import threading
 import time
@@ -16,7 +18,7 @@ from random import Random
 
 import sennit
 from cluster import Cluster, Unhealthy
-from confluent_kafka import KafkaError, KafkaException, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, KafkaError, TopicPartition
 from crowd import HOME, OTHER, main, passing_trouble, suffer
 from kafka_clients import new_consumer
 from raises import difference
@@ -35,6 +37,20 @@ class Reading:
     start: str
     began: str
     got: list[sennit.Stamp] = field(default_factory=list, repr=False)
+
+
+class Beginnings(logging.Logger):
+    """The answers that librdkafka took for the beginning, from its debug log.
+
+    After an outdated answer it can ask twice, and then it seeks to the second answer too, whatever it has delivered.
+    """
+
+    def __init__(self) -> None:
+        super().__init__("librdkafka")
+        self.offsets: list[int] = []
+
+    def handle(self, record: logging.LogRecord) -> None:
+        self.offsets += map(int, re.findall(r"Offset BEGINNING request for .* returned offset (\d+)", record.getMessage()))
 
 
 class Expiries:
@@ -81,15 +97,11 @@ class Expiries:
                 self.events[f"{name}: {type(error).__name__}"] += 1
 
     def consume(self, random: Random, name: str) -> None:
-        with new_consumer(self.cluster, HOME) as consumer:
+        beginnings = Beginnings()
+        with new_consumer(self.cluster, HOME, debug="topic", logger=beginnings) as consumer:
             while not self.stop.is_set():
-                # Given OFFSET_BEGINNING, librdkafka can look it up twice, and go back.
-                try:
-                    first, _ = consumer.get_watermark_offsets(TopicPartition(f"_merged.{name}", 0), 3)
-                except KafkaException:
-                    time.sleep(0.1)
-                    continue
-                consumer.assign([TopicPartition(f"_merged.{name}", 0, first)])
+                beginnings.offsets.clear()
+                consumer.assign([TopicPartition(f"_merged.{name}", 0, OFFSET_BEGINNING)])
                 offsets, is_told = list[int](), False
                 while not is_told and not self.stop.is_set() and random.random() > 0.02:
                     for record in consumer.consume(500, 0.1):
@@ -98,7 +110,10 @@ class Expiries:
                         else:
                             offsets.append(record.offset())
                             self.offsets.add((name, record.offset(), record.value().partition(b" ")[0]))
-                assert not (holes := [(a, b) for a, b in pairwise(offsets) if b != a + 1]), f"from {offsets[0]}, offsets skip: {holes[:3]}"
+                holes = [(a, b) for a, b in pairwise(offsets) if b != a + 1]
+                seeks = Counter(beginnings.offsets[1:])
+                assert Counter(b for _, b in holes) <= seeks, f"from {offsets[0]}, offsets skip: {holes[:3]}; began at {beginnings.offsets}"
+                self.events.update({"beginnings": len(beginnings.offsets), "second beginnings that showed": len(holes)})
 
     def trim(self, random: Random) -> None:
         client = self.clients[HOME]

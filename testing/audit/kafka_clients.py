@@ -56,11 +56,11 @@ def new_producer(cluster: Cluster, region: str, random: Random) -> Any:
     return kafka.Producer(settings(cluster, region) | own)
 
 
-def new_consumer(cluster: Cluster, region: str, group: str = "unused", marks_ends: bool = False) -> "closing[Any]":
+def new_consumer(cluster: Cluster, region: str, group: str = "unused", marks_ends: bool = False, **more: object) -> "closing[Any]":
     own = {"group.id": group, "client.id": f"_group.{group}" if group.startswith("spared") else "audit",
            "enable.auto.commit": False, "enable.partition.eof": marks_ends, "fetch.wait.max.ms": 20 if marks_ends else 500,
            "auto.offset.reset": "error" if group == "unused" else "earliest", "session.timeout.ms": 6000, "heartbeat.interval.ms": 500}
-    return closing(kafka.Consumer(settings(cluster, region) | own))
+    return closing(kafka.Consumer(settings(cluster, region) | own | more))
 
 
 def replay(cluster: Cluster) -> Logs:

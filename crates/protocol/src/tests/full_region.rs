@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use sennit_storage::{Disk, JobQueue, MemoryDisk, Scratch};
 use sennit_wire::{
-    AdminCommand, Append, Cluster, Generation, Lane, NodeId, Principal, Request, Response, STORE_FORMAT,
-    Time, WRITER_WINDOW, Wire,
+    AdminCommand, Append, Cluster, Generation, Index, Lane, NodeId, Principal, Request, Response,
+    STORE_FORMAT, Time, WRITER_WINDOW, Wire,
 };
 
 use super::full_state::Filler;
@@ -37,6 +37,8 @@ struct Node {
     link_free_at: BTreeMap<(NodeId, Channel), Time>,
     /// Of the parts of states.
     received_bytes: u64,
+    /// Of all messages on those channels.
+    carried_bytes: u64,
     /// Its link carries small messages, and loses those that have a part of a state.
     loses_bulk: bool,
 }
@@ -52,6 +54,8 @@ struct FullRegion {
     set_aside: BTreeSet<NodeId>,
     /// How many appends to lane 0 have been answered.
     receipts: u64,
+    /// The size of each record that a head has replicated.
+    records: BTreeMap<(Lane, Index), u64>,
     state: LaneState,
 }
 
@@ -78,6 +82,7 @@ impl FullRegion {
             disk_bytes_per_s: 10_000 * MB,
             link_free_at: BTreeMap::new(),
             received_bytes: 0,
+            carried_bytes: 0,
             loses_bulk: false,
         };
         let mut region = Self {
@@ -88,6 +93,7 @@ impl FullRegion {
             inputs: 0,
             set_aside: BTreeSet::new(),
             receipts: 0,
+            records: BTreeMap::new(),
             state: Filler::new().names(300, WRITER_WINDOW, 1 << 30).state,
         };
         let nodes = 0..region.nodes.len();
@@ -139,7 +145,7 @@ impl FullRegion {
             folder: Default::default(),
         };
         node.server = Some(Server::new(config, me.boot_id, store, recovered, now).unwrap());
-        (node.link_free_at, node.received_bytes) = (BTreeMap::new(), 0);
+        (node.link_free_at, node.received_bytes, node.carried_bytes) = (BTreeMap::new(), 0, 0);
     }
 
     /// The lanes go on without it.
@@ -163,6 +169,15 @@ impl FullRegion {
 
     fn send(&mut self, from: usize, to: usize, message: PeerMessage) {
         let (from, channel, bytes) = (NodeId(from as u16), message.channel(), message.to_bytes());
+        let parts = Vec::from_iter(message.split().into_iter().flatten());
+        for part in parts.iter().chain([&message]) {
+            if let Message::Replica(lane, ReplicaMessage { body: ReplicationMessage::Replicate(it), .. }) =
+                &part.message
+                && let Some(record) = &it.record
+            {
+                self.records.insert((*lane, record.index()), record.bytes().len() as u64);
+            }
+        }
         if self.nodes[to].loses_bulk && bytes.len() > 32 << 10 {
             return;
         }
@@ -173,6 +188,7 @@ impl FullRegion {
             let (began, rate) = (at.max(*free_at), node.link_bytes_per_s);
             at = began + time_for(length, rate);
             *free_at = at;
+            node.carried_bytes += length;
             if let Message::Replica(_, ReplicaMessage { body: ReplicationMessage::CatchUpPart(_), .. }) =
                 message.message
             {
@@ -287,6 +303,12 @@ impl FullRegion {
         let needed = u64::from(LANES + 1) * self.state.to_versioned_rope(STORE_FORMAT).len() as u64;
         let received = self.nodes[node].received_bytes;
         assert!((needed..needed + MB).contains(&received), "it needed {needed} bytes, and got {received}");
+        // The lanes go on meanwhile, so it needs their records too.
+        let (logged, carried) = (self.records.values().sum::<u64>(), self.nodes[node].carried_bytes);
+        assert!(
+            carried < needed + logged + MB,
+            "it needed {needed} and {logged} bytes, and was sent {carried}"
+        );
     }
 }
 

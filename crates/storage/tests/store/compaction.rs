@@ -96,16 +96,27 @@ fn large_records_are_written_again_only_if_they_compress() {
 
 #[test]
 fn what_a_moving_trim_is_about_to_take_is_not_written_again() {
+    trim_a_moving_log(10);
+}
+
+#[test]
+#[ignore = "open bug: BUG-4471"]
+#[should_panic(expected = "compaction moved bytes")]
+fn open_bug_nor_is_it_if_the_segment_is_old_and_its_records_are_small() {
+    trim_a_moving_log(500);
+}
+
+fn trim_a_moving_log(step_ms: u64) {
     let mut rig =
         Rig::new(Options { segment_bytes: 1 << 20, retain_bytes: Some(8 << 20), ..Options::default() });
     for index in 1..=300 {
-        rig.add_each(&[noise(index, 0..200, 200)], 10);
+        rig.add_each(&[noise(index, 0..200, 200)], step_ms);
         if index > 100 {
             rig.trim(REMOTE, index - 100);
         }
     }
     assert!(rig.files(".log").len() < 8, "segments were deleted");
-    assert_eq!(rig.store.compaction_bytes(), 0);
+    assert_eq!(rig.store.compaction_bytes(), 0, "compaction moved bytes, and left {:?}", rig.files(".pack"));
 }
 
 /// The records are large, or the trims' own items and their padding would make the newer segments worth compacting.

@@ -78,6 +78,7 @@ mod shard_counts;
 mod shared_cursors;
 mod shared_state;
 mod slow_heals;
+mod slow_joins;
 mod slow_starts;
 mod snapshots;
 mod stale_nodes;

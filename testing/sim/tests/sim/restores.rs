@@ -153,6 +153,22 @@ fn a_region_joins_after_a_restore_that_dropped_the_source_of_an_admission() {
 /// BUG-334. The bucket knows nothing of the controller that the place's anchor names, which might be a rehearsal's.
 #[test]
 fn a_place_that_was_read_after_a_power_cut_which_the_backup_lacks_is_refused() {
+    let (mut it, left) = resume_after_a_power_cut_and_a_restore();
+    assert!(matches!(left, Err(ReadError::Bookmark(ContextError::OtherHistory { .. }))), "{left:?}");
+    let kept = it.run_in(EAST, async |it| read_on(&it, 1, Start::Oldest).await.map(|it| it.0));
+    assert_eq!(kept, Ok(1));
+}
+
+/// Its reader had only an entry that the restore keeps. A fix that anchors it in that entry's record ends the test above.
+#[test]
+#[ignore = "open bug: BUG-4470"]
+#[should_panic(expected = "a place inside the cut was refused")]
+fn open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut() {
+    assert_eq!(resume_after_a_power_cut_and_a_restore().1, Ok(0), "a place inside the cut was refused");
+}
+
+/// Returns how many entries follow the place.
+fn resume_after_a_power_cut_and_a_restore() -> (Restores, Result<usize, ReadError>) {
     let mut it = start(1);
     it.run_in(EAST, async |session| session.append(1, "kept").await.unwrap());
     it.world.run_for(3 * SECOND);
@@ -167,9 +183,7 @@ fn a_place_that_was_read_after_a_power_cut_which_the_backup_lacks_is_refused() {
     });
     it.restore(EAST);
     let left = it.run_in(EAST, async |it| read_on(&it, 1, Start::Bookmark(place)).await.map(|it| it.0));
-    assert!(matches!(left, Err(ReadError::Bookmark(ContextError::OtherHistory { .. }))), "{left:?}");
-    let kept = it.run_in(EAST, async |it| read_on(&it, 1, Start::Oldest).await.map(|it| it.0));
-    assert_eq!(kept, Ok(1));
+    (it, left)
 }
 
 /// Readers take places all the time, and uploads lag. Each place is then refused, or goes on with exactly what it lacks.
