@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** If any of its records times out or is refused for good, librdkafka's idempotent producer can be stopped by a record that equals one just acknowledged, timestamp included. A stream of equal records does that. It also stops if a stored batch's answer was lost then, where Kafka would store the batch twice. Nothing acknowledged is lost.
+**What happens.** Sennit can stop librdkafka's idempotent producer with a fatal error, after any of its records has timed out or been refused for good. That happens if its next record equals one just acknowledged, timestamp included, or if a stored batch's answer was lost, where Kafka would store the batch twice. Nothing acknowledged is lost.
 
 **How to avoid it.** Put an id in each record, and make a new producer after a fatal error.
 

@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** After a split that outlasts `retain_age`, a join outside a group's home can fail with `Expired` until the home has stored its places again. That takes a few seconds, or for ever if the home has no member. It happens if anything wrote to the group's log on that side early in the split, such as a move that failed.
+**What happens.** After a split that outlasts `retain_age`, a consumer group can refuse a new member with `Expired`, in a region other than the one where it works (its *home*). That lasts a few seconds, or for ever if the home has no member. It happens only if something, such as a move that failed, wrote to the group's log in that region early in the split.
 
 **How to avoid it.** Keep the group's log for longer than any split, with `sennit topic set-retention _group.NAME`. Otherwise run a member in the home, and join again.
 

@@ -1,14 +1,10 @@
 # BUG-396: appends can stop in a long split, or when two of four nodes crash
 
-2027-01-02. Severity: high. Status: **open: no fix is possible** for either. The documents now recommend five nodes.
-
-**Kind.** Outages and stalls.
+2027-01-02. Severity: high. Status: closed, as [two limits](../docs/reference/limits.md#limits-of-the-design). Its tests still show both.
 
 **What happens.** If two of a region's four nodes crash at once, appends can stop until they return or are excluded. No fix is possible, since two nodes cannot tell that from a split.
 
 **How to avoid it.** Give each region five nodes, which survive any two failures with the default numbers of replicas.
-
-**Kind.** Outages and stalls.
 
 **What happens.** A region that is cut off refuses appends once its backlog takes a share of the disk: a quarter, with three regions. The rest is kept for the other regions' backlogs.
 

@@ -1,8 +1,6 @@
 # BUG-460: A trim behind a snapshot waited for a remote link
 
-Date: 2027-01-02. Severity: low (late). Status: **partly fixed**: the wait is fixed, and the trim still fails in a split. It came with the fix of [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md). The tests are in `testing/sim/tests/sim/snapshots.rs`.
-
-**Kind.** Outages and stalls.
+Date: 2027-01-02. Severity: low (late). Status: closed: the wait is fixed, and that the trim fails in a split is [a limit](../docs/reference/limits.md#limits-of-the-design). It came with the fix of [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md). The tests are in `testing/sim/tests/sim/snapshots.rs`.
 
 **What happens.** A trim behind a snapshot fails in a split, since another region may have a new group.
 

@@ -83,11 +83,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [393](bug-393-the-pacer-takes-jitter-for-congestion.md) | medium | fixed | The pacer took jitter for congestion |
 | [394](bug-394-a-heal-is-late-if-a-node-goes-silent.md) | medium | fixed | A heal missed its second if a node went silent as the link returned |
 | [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | fixed | A catch-up queued seconds of records on a thin link, and restarts wasted them |
-| [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | **open** | Appends can stop in a long split, or when two of four nodes crash |
+| [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | closed | Appends can stop in a long split, or when two of four nodes crash |
 | [397](bug-397-a-catch-up-paused-once.md) | medium | fixed | A catch-up paused for 12 s, once |
 | [400](bug-400-a-new-variant-was-read-under-an-old-label.md) | low | fixed | A variant of version 5 was decoded in a message of version 4 |
 | [410](bug-410-a-member-ended-early.md) | high | fixed | A member with an end could stop before it, after a commit whose outcome was unknown |
-| [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | **open** | A trim behind a snapshot waited for a remote link |
+| [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | closed | A trim behind a snapshot waited for a remote link |
 | [461](bug-461-heals-over-thin-links-are-late.md) | medium | fixed | Heals over thin links missed their second |
 | [470](bug-470-a-retired-region-acknowledged-appends.md) | high | fixed | A retired region acknowledged appends that no other region would get |
 | [471](bug-471-a-passing-read-error-stranded-a-node.md) | medium | fixed | A read error that passed could leave a node down for good |
@@ -576,6 +576,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4412](bug-4412-a-wait-for-a-core-passed-for-a-slow-disk.md) | medium | fixed | A wait for a core passed for a slow disk, and held up a catch-up |
 | [4436](bug-4436-a-share-counted-compressed-entries-as-room.md) | medium | fixed | A split's share counted `retain_bytes` as room on the disk |
 | [4445](bug-4445-no-way-on-after-a-loss-in-a-parent.md) | high | fixed | After a loss in a parent, a reader was sent past all of the child's entries |
+| [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | **open** | A restore refuses a place that was read after a power cut |
+| [4471](bug-4471-small-records-are-compacted-before-their-trim.md) | low | **open** | Small records are compacted shortly before their trim |
 
 <!-- end -->
 

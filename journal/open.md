@@ -144,8 +144,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [366](bug-366-a-small-full-disk-never-resumes.md) | high | A small disk that had filled never resumed after a trim |
 | [384](bug-384-small-requests-take-unbounded-time.md) | high | Small requests took unbounded time |
 | [386](bug-386-each-trim-logged-every-shard.md) | medium | One token's million shards halved everybody's retention |
-| [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | Appends can stop in a long split, or when two of four nodes crash |
-| [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | A trim behind a snapshot waited for a remote link |
 | [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | A trim behind a snapshot cannot free a full disk if there is another region |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
@@ -167,6 +165,8 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [4320](bug-4320-remains-skips-an-entry-that-offsets-count.md) | low | After a restore, a read of what remains can skip an entry that offsets still count as kept |
+| [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | A restore refuses a place that was read after a power cut |
+| [4471](bug-4471-small-records-are-compacted-before-their-trim.md) | low | Small records are compacted shortly before their trim |
 
 <!-- end -->
 

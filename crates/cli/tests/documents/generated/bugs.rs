@@ -150,9 +150,10 @@ pub fn open() -> String {
 #[test]
 fn each_expected_failure_names_an_open_bug_and_a_message() {
     let (bugs, mut faulty) = (all(), Vec::new());
+    // A bug that was closed as a limit keeps the test that shows it.
     let names_an_open_bug = |line: &&str| {
         let id = number_after("#[ignore = \"open bug: BUG-", line);
-        bugs.iter().any(|bug| Some(bug.id) == id && bug.status == Status::Open)
+        bugs.iter().any(|bug| Some(bug.id) == id && bug.status != Status::Fixed)
     };
     let names_a_message = |line: &&str| line.starts_with("#[should_panic(expected = ");
     for path in ["crates", "testing"].into_iter().flat_map(|folder| files_under(folder, "rs")) {
