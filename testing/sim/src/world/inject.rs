@@ -192,19 +192,21 @@ impl World {
         node.process.iter_mut().for_each(|process| process.is_undermined = true);
     }
 
-    /// Flips a bit in each copy of `needle` in the node's log.
+    /// Flips a bit in each copy of `needle` in the node's log, which must have one.
     pub fn spoil(&mut self, id: NodeId, needle: &[u8]) {
         self.checks.holdings.record_flipped(id);
         let disk = self.disk(id);
-        let files = disk.list().expect("the disk has power");
+        let (files, mut copies) = (disk.list().expect("the disk has power"), 0);
         for (name, length) in files.into_iter().filter(|(name, _)| name.ends_with(".log")) {
             let mut bytes = vec![0; length as usize];
             disk.read_at(&name, 0, &mut bytes).expect("the disk has power");
             for offset in memchr::memmem::find_iter(&bytes, needle) {
                 let written = disk.write_at(&name, offset as u64, &[bytes[offset] ^ 1]);
                 written.and_then(|()| disk.sync(&name)).expect("the disk has power");
+                copies += 1;
             }
         }
+        assert!(copies > 0, "the log of n{id} lacks the bytes that the script means to damage");
     }
 
     /// Overwrites a few bytes half-way through the first segment of a node that is down.

@@ -76,7 +76,7 @@ fn goodput(append: Append, offered_per_ms: usize) -> f64 {
 
     appends.iter().for_each(|it| _ = fleet.world.await_append(*it).unwrap());
     assert_eq!(retries.count(), 0);
-    assert!(requests.count() <= appends.len() * 101 / 100, "{} requests", requests.count());
+    assert!(requests.count() <= appends.len(), "{} requests", requests.count());
     assert_eq!(routes(&fleet.world), before, "a lane failed over");
     let later = fleet.offer(append, 2, 100);
     fleet.world.run_for(30 * MILLISECOND);
