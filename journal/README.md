@@ -387,3 +387,4 @@ Older entries use earlier words:
 | 576 | [The failures under salt 1311](576-the-failures-under-salt-1311.md) | A measurement |
 | 660 | [The real disk](660-the-real-disk.md) | A measurement |
 | 661 | [The figures of the fast path's first steps](661-the-figures-of-the-fast-path.md) | A measurement |
+| 745 | [A check of splits, compression, guards and freeing](745-a-check-of-splits-compression-guards-and-freeing.md) | A measurement |
