@@ -160,8 +160,11 @@ async fn retention_waits_for_a_region_that_is_cut_off_until_it_is_retired() {
 
 /// Appends so many lines of 1,000 bytes to shard 0.
 async fn fill(rig: &Rig, lines: usize) {
+    // Lines that compress would take next to no room on the disks.
+    let mut random = fastrand::Rng::with_seed(1);
     for _ in 0..lines / 500 {
-        rig.shell.feed("append --shard 0", format!("{:0999}\n", 0).repeat(500).as_bytes()).await.succeeds();
+        let text = (1..=500_000).map(|at| if at % 1000 == 0 { '\n' } else { random.alphanumeric() });
+        rig.shell.feed("append --shard 0", String::from_iter(text).as_bytes()).await.succeeds();
     }
 }
 
