@@ -22,6 +22,15 @@ This entry is about the regions' part: how a lane comes to exist, and when its s
 
 **The price of linear hashing.** Lanes are even only at the founding count times a power of two. Between those, some have twice the shards of others: 3 grown to 9 has three lanes of a sixth and six of a twelfth. And a hot lane cannot be singled out.
 
+## A grown cluster costs what a founded one does
+
+Six nodes took 60,000 appends a second for 8 s, three times each in turn. That was a test build on four shared cores, so it shows no difference only to within a few percent, and says nothing of the peak.
+
+| 12 lanes | Servers' cores | Append p99, ms |
+|---|---|---|
+| Founded so | 2.47 to 2.66 | 17.8 to 23.9 |
+| Grown from 3 (`grown_lanes`) | 2.47 to 2.63 | 15.8 to 23.0 |
+
 ## What was not obvious
 
 - **An unread split is no danger to "epochs without entries".** Retention and joining pass over remote epochs that no lane has an entry in, and would miss a lane that they do not know. But the split is itself an entry of the epoch lane, in the very first epoch that the new lane can use.
