@@ -70,9 +70,9 @@ class GrowingWalk(Walk):
                 if sorted(got) != sorted(due) or size.entries != len(due):
                     yield f"restored, {region} has {sorted(got)} of {life}, or {size}, and not {sorted(due)}"
             for client, life in product(clients.values(), self.lives):
-                for shard in map(client.topic(life.name).key, KEYS):
-                    with (session := client.session()).read(shard, start="end") as reader:
-                        stamp = session.append(shard, "-1", tag="x", unless_changed=reader.bookmark)
+                for key in KEYS:
+                    with (session := client.session()).read(shard := client.topic(life.name).key(key), start="end") as reader:
+                        stamp = session.append(shard, "-1", key=key, tag=key, unless_changed=reader.bookmark)
                         if stamp not in [entry.stamp for entry in session.read(shard, start=reader.bookmark)]:
                             yield f"restored, {client.region} does not give a new entry of {life}"
             if (lanes := [region["lanes"] for region in new.status()["regions"]]) != [self.lanes] * len(REGIONS):
