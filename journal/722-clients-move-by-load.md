@@ -16,7 +16,7 @@ The thread that carries replication sheds only once [the engine has left it](353
 **One mechanism.** [Heavy readers](654-heavy-readers-move.md) had their responses passed on by their first thread. That would put a busy thread in the way of the clients that had just left it.
 Now the engine keeps a table of the clients that have moved, and its round is the barrier between the two threads. Heavy readers move that way too, to the least busy thread.
 
-**No gain has been shown.** These are single runs, which also have [720](720-batching-behind-a-node-that-lags.md)'s first form and [721](721-a-receipt-stands-for-a-ping.md). The later ones were on another host, which withheld 0.4 to 0.7 cores, so they need repeating in turn.
+**[737](737-lone-entries-are-not-held.md) has runs in turn, which show a gain.** These are earlier single runs, which also have [720](720-batching-behind-a-node-that-lags.md)'s first form and [721](721-a-receipt-stands-for-a-ping.md). The later ones were on another host, which withheld 0.4 to 0.7 cores.
 
 | Scene | Append p99 in ms, before; after | Server cores | Busiest server thread |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 2027-01-10. Status: in use, and not yet timed. Code: `client/src/machine/append/lane_writer.rs`.
 
-**The question.** Single runs on different hosts had `narrow` and `bulky` slower after [720](720-batching-behind-a-node-that-lags.md) to [722](722-clients-move-between-threads.md).
+**The question.** Single runs on different hosts had `narrow` and `bulky` slower after [720](720-batching-behind-a-node-that-lags.md) to [722](722-clients-move-by-load.md).
 So both sides were run in turn on one quiet 32-core machine, for 10 s each.
 
 | Scene | Append p99 in ms, before | After | With one change switched off, in one run |
