@@ -220,9 +220,10 @@ fn a_commit_costs_its_group_no_more_when_every_shard_has_a_place_of_its_own() {
                 allocation_counter::measure(|| member = Some(run(&mut world, &process, work))).bytes_total,
             );
         }
-        // The median leaves out the plan that is repeated every 5 s, which does have every place.
+        // About half of these overlap the members' heartbeats, or the plan that is repeated every 5 s. So the median may
+        // be of either kind, and the lower quartile is of a commit alone.
         costs.sort_unstable();
-        costs[costs.len() / 2]
+        costs[costs.len() / 4]
     };
     let (few, many) = (allocated_bytes(false), allocated_bytes(true));
     assert!(many < few * 3 / 2, "a commit allocated {many} bytes, and {few} with one place");
