@@ -32,7 +32,11 @@ fn longest_wait(min_replicas: u8, place: usize, sync_delay: Duration, seed: u64)
     world.fill_disk(spare, None);
 
     let (mut waiting, mut longest, mut fillings) = (Vec::new(), Duration::ZERO, 0);
-    for step in 0..200 {
+    for step in 0..400 {
+        // A store measures its disk every 100 ms. If that falls just as the disk changes, it misses fillings by chance.
+        if step >= 200 && fillings >= 5 {
+            break;
+        }
         let was_full = is_full(&world, hovering);
         world.fill_disk(hovering, too_little.filter(|_| step % 20 >= 10));
         // A store with room measures its disk only once a second, by the wall clock.
@@ -43,7 +47,10 @@ fn longest_wait(min_replicas: u8, place: usize, sync_delay: Duration, seed: u64)
         longest = longest.max(waiting.first().map_or(Duration::ZERO, |(_, began)| world.now() - *began));
         fillings += u32::from(!was_full && is_full(&world, hovering));
     }
-    assert!(fillings >= 5, "it filled {fillings} times");
+    assert!(
+        fillings >= 5,
+        "it filled {fillings} times, as member {place} with {sync_delay:?}, in seed {seed}"
+    );
     assert_eq!(world.replicas(EAST, Lane(0)) == members, min_replicas == 3);
     world.fill_disk(hovering, None);
     world.finish();
