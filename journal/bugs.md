@@ -576,6 +576,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4412](bug-4412-a-wait-for-a-core-passed-for-a-slow-disk.md) | medium | fixed | A wait for a core passed for a slow disk, and held up a catch-up |
 | [4436](bug-4436-a-share-counted-compressed-entries-as-room.md) | medium | fixed | A split's share counted `retain_bytes` as room on the disk |
 | [4445](bug-4445-no-way-on-after-a-loss-in-a-parent.md) | high | fixed | After a loss in a parent, a reader was sent past all of the child's entries |
+| [4446](bug-4446-grow-failed-during-an-election.md) | low | fixed | `admin grow` failed during an election |
 | [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | **open** | A restore refuses a place that was read after a power cut |
 | [4471](bug-4471-small-records-are-compacted-before-their-trim.md) | low | **open** | Small records are compacted shortly before their trim |
 

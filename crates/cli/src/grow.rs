@@ -51,16 +51,20 @@ pub async fn grow(
             eprintln!("every region has {lanes} lanes");
             return Ok(());
         };
-        let obstacle = behind.growing.as_deref().unwrap_or("it has yet to hear the order");
+        let unheard = match behind.leader {
+            Some(_) => "it has yet to hear the order",
+            None => "it has no controller; see `sennit status`",
+        };
+        let obstacle = behind.growing.as_deref().unwrap_or(unheard);
         progress.report(format!("{} uses {} of {lanes} lanes: {obstacle}", behind.name, behind.lanes));
         tokio::time::sleep(POLL_EVERY).await;
     }
 }
 
-/// One region is enough, since it tells the others.
+/// One region is enough, since it tells the others. While none has a controller, the order waits for the next round.
 async fn give_order(clients: &[Client], status: &Status, lanes: u16) -> anyhow::Result<()> {
     let mut able = clients.iter().zip(&status.regions).filter(|(_, it)| !it.retired && it.leader.is_some());
-    let (client, _) = able.next().context("no region has a controller; see `sennit status`")?;
+    let Some((client, _)) = able.next() else { return Ok(()) };
     client.order(AdminCommand::Grow { lanes }).await.context("cannot grow the cluster")
 }
 

@@ -1,9 +1,12 @@
 //! A cluster gains nodes, lanes and regions while it is under load, and no running node restarts.
 
+use std::time::Duration;
+
+use sennit::Status;
 use sennit_lab::cluster::Fault;
 use sennit_wire::Origin;
 
-use crate::rig::{CENTRAL, EAST, Rig, View, all_shards};
+use crate::rig::{CENTRAL, EAST, Rig, View, all_shards, until};
 
 async fn two_small_regions() -> Rig {
     let rig = Rig::three_regions(|plan| {
@@ -50,5 +53,24 @@ async fn a_region_is_added_under_load() {
     }
     rig.shell.run("status --wait 50").await.succeeds();
     assert_eq!(process_ids(&rig).await, before);
+    rig.finish().await;
+}
+
+/// BUG-4446.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn grow_waits_for_a_controller() {
+    let rig = Rig::one_region(|plan| (plan.nodes, plan.lanes) = (3, Some(3))).await;
+    let down = &rig.nodes(EAST)[1..];
+    down.iter().for_each(|node| rig.kill(node));
+    until("the region to have no controller", async || {
+        Status::gather(std::slice::from_ref(rig.client(EAST))).await.regions[0].leader.is_none()
+    })
+    .await;
+    let mut grow = rig.shell.spawn("admin grow --lanes 6 --yes");
+    let early = tokio::time::timeout(Duration::from_secs(8), grow.status()).await;
+    assert!(early.is_err(), "it ended with {early:?}");
+    down.iter().for_each(|node| rig.restart(node));
+    assert_eq!(grow.status().await, Some(0));
     rig.finish().await;
 }
