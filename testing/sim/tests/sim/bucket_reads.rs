@@ -88,9 +88,40 @@ fn a_read_from_a_recent_time_needs_no_bucket() {
     assert_eq!(count(&mut world, &process, &old, Start::Time(time)), 20);
 }
 
-/// BUG-4342. The bookmark is among the oldest records that every disk has, and replays take every slot that the bucket has.
+/// BUG-4342. The replays take every slot that the bucket has.
 #[test]
 fn a_bookmark_on_the_disks_does_not_queue_behind_replays_from_the_bucket() {
+    let (mut world, _, _) = evicted_world();
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[0], Start::End, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    let appends = world.append_in_turn(session, 0, 5);
+    hang_the_bucket(&mut world);
+    for _ in 0..250 {
+        let replayer = world.new_session(EAST);
+        world.read(replayer, &[0], Start::Beginning, Until::End);
+    }
+    world.run_for(2 * SECOND);
+    let (began, bookmark) = (world.now(), world.saved_bookmark(reader).unwrap());
+    let reader = world.resume_reading(session, &bookmark, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, appends);
+    assert!(world.now() - began < SECOND / 10, "it took {:?}", world.now() - began);
+}
+
+/// BUG-4342.
+#[test]
+fn the_oldest_bookmark_on_the_disks_is_as_quick_beside_replays_as_alone() {
+    let [idle, busy] = [0, 250].map(time_from_the_oldest_bookmark);
+    println!("{busy:?} beside replays, and {idle:?} alone");
+    assert!(
+        busy < SECOND / 10 && busy <= idle * 3 / 2,
+        "it took {busy:?} beside replays, and {idle:?} alone"
+    );
+}
+
+/// Times a read from among the oldest records that every disk has, while so many replays wait for the bucket.
+fn time_from_the_oldest_bookmark(replays: usize) -> Duration {
     let (mut world, process, old) = evicted_world();
     let (session, stream) = (world.new_session(EAST), Stream { lane: Lane(0), origin: EAST });
     let (mut bookmarks, mut appends) = (Vec::new(), Vec::new());
@@ -106,7 +137,7 @@ fn a_bookmark_on_the_disks_does_not_queue_behind_replays_from_the_bucket() {
     let first_held = |node| world.server(node).unwrap().store().first_held(stream).unwrap();
     let first = world.nodes_of(EAST).into_iter().map(first_held).max().unwrap();
     let place = bookmarks.iter().position(|(index, _)| *index > first).unwrap();
-    for _ in 0..250 {
+    for _ in 0..replays {
         let replayer = world.new_session(EAST);
         world.read(replayer, &[0], Start::Beginning, Until::End);
     }
@@ -115,7 +146,7 @@ fn a_bookmark_on_the_disks_does_not_queue_behind_replays_from_the_bucket() {
     let reader = world.resume_reading(session, &bookmarks[place].1, Until::End);
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
     assert_eq!(world.reading(reader).delivered, appends[place..]);
-    assert!(world.now() - began < SECOND, "it took {:?}", world.now() - began);
+    world.now() - began
 }
 
 /// BUG-4344.
