@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with under an eighth of the others' free space, one that lost space during the split, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
+**What happens.** After a split, a region's disks can be too full to copy the others' backlogs. That takes a region with under an eighth of the others' free space, one that lost space during the split or just before it, or one whose disks are nearly full of topics that `retain_bytes` cannot free.
 
 **How to avoid it.** Give the regions free space of the same order, and each node twice `retain_bytes` besides what topics keep longer. Otherwise add disk, or trim entries from before the split.
 
@@ -21,6 +21,9 @@ The second limit applies only in a split, or once over a segment is held back. O
 **The second fix, on 2027-01-10.** Regions with no retention have a share too, a restart does not renew it, and it follows the region with least room. See [journal 740](740-room-for-control-and-for-the-smallest-region.md).
 
 **What is left.** A share shrinks to an eighth at most, by choice. And a node does not know which of its newest entries a topic will keep.
+
+A region that loses its room just before a split has had no time to say so. The original test of a region with less room does that, and **still fails**: it is now the expected failure `open_bug_backlogs_fit_in_a_region_that_loses_its_room_just_before_the_split`.
+`backlogs_fit_in_a_region_with_less_room_than_the_others` passes only because it waits 3 s before the split.
 
 **Tried and undone.** The second limit at first applied with no retention too. There it counted the backlog only since the node started, or last reached every region, and an independent test filled both regions by restarting them (`a_restart_in_a_split_renews_the_share.py`). It also [refused appends after a repair](bug-3746-a-repair-in-a-split-refused-appends.md), on disks with room.
 

@@ -349,6 +349,16 @@ fn backlogs_fit_in_a_region_with_less_room_than_the_others() {
     assert_a_full_split_heals(regions_with_a_small_one(Some(3600 * SECOND)), 1);
 }
 
+/// The split begins before east has said how little room it has.
+#[test]
+#[ignore = "open bug: BUG-3741"]
+#[should_panic(expected = "it has not healed")]
+fn open_bug_backlogs_fit_in_a_region_that_loses_its_room_just_before_the_split() {
+    let mut world = regions_with_history(Some(3600 * SECOND));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(800_000)));
+    assert_a_full_split_heals(world, 1);
+}
+
 fn restart_all(world: &mut World) {
     let nodes = Vec::from_iter(world.regions().into_iter().flat_map(|region| world.nodes_of(region)));
     for node in nodes {
