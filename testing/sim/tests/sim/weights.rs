@@ -181,12 +181,18 @@ fn so_does_one_that_returns_while_there_are_only_appends() {
         load(&mut scene.world, 5);
         scene.world.start(NodeId(1));
         load(&mut scene.world, 20);
-        let heads = scene.heads(NodeId(1));
-        assert!(heads >= usize::from((lanes + 1) / nodes), "it leads {heads} of {lanes}");
+        let share = usize::from((lanes + 1) / nodes);
+        let (heads, placed_early) = (scene.heads(NodeId(1)), Transcript::times_reached(PLACED));
+        assert!(heads >= share, "it leads {heads} of {lanes}");
         load(&mut scene.world, 40);
         let placed = Transcript::times_reached(PLACED);
+        let moves = placed - placed_early;
+        println!("{moves} moves of {lanes} lanes between 20 and 60 s");
+        assert!(moves <= 2, "{moves} moves of {lanes} lanes between 20 and 60 s");
         load(&mut scene.world, 30);
         assert_eq!(Transcript::times_reached(PLACED), placed, "{lanes} lanes have not come to rest");
+        let heads = scene.heads(NodeId(1));
+        assert!(heads >= share, "at rest it leads {heads} of {lanes}");
     }
 }
 
