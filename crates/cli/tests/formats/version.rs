@@ -99,6 +99,17 @@ fn what_is_encoded_with_no_version_has_gained_no_field() {
     assert!(!text.contains(Schema::LATER_FIELD), "add a variant instead; see CONTRIBUTING.md\n{text}");
 }
 
+/// A directory has a version label only if it has `layouts`, so any other later field would be lost without them.
+#[test]
+fn layouts_are_the_only_later_field_of_an_objects_directory() {
+    let text = Schema::text_at(u32::MAX, sennit_storage::describe_objects);
+    let later_fields = Vec::from_iter(text.split(Schema::LATER_FIELD).skip(1));
+    assert!(
+        matches!(later_fields[..], [only] if only.lines().nth(3).is_some_and(|it| it.ends_with("# SortedBlock"))),
+        "`ObjectDirectory::put` must label a directory that has the new field\n{text}"
+    );
+}
+
 #[test]
 fn every_stored_enum_has_explicit_tags() {
     let text = schema(u32::MAX);
