@@ -15,3 +15,5 @@ Seed 1007 of the family `lifetimes`, made to split its lanes, when that was writ
 One lane's cutoff of one origin was at epoch 692, and the other lanes' at 681.
 
 The cause above is read from those counts, and from `FindCutoffs::skip_expired`. It should need only several lanes, and no split, but no script shows that yet.
+
+**It has no test.** Later that day, seed 1007 with growth forced passed every check. Nothing was done to fix the bug, so the seed's schedule has probably moved.
