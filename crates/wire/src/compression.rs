@@ -110,6 +110,12 @@ pub(crate) fn saved_bytes(entries: &[u8]) -> usize {
     }
 }
 
+/// The plain size of so many stored bytes, by their sender's word for what they save, as far as that is possible.
+pub(crate) fn plain_bytes(stored_bytes: usize, saved_bytes: u64) -> usize {
+    let most = stored_bytes.saturating_mul(MAX_RATIO);
+    stored_bytes.saturating_add(saved_bytes.try_into().unwrap_or(most).min(most))
+}
+
 /// The stated size of compressed entries, and their block.
 fn split(entries: &[u8]) -> Result<(usize, &[u8]), Malformed> {
     let mut block = &entries[MARK.len()..];

@@ -138,7 +138,7 @@ impl Page {
 
     /// Its size once its chunks are expanded. Windows and limits count this, so that they bound a reader's memory.
     pub fn plain_bytes(&self) -> usize {
-        self.bytes().saturating_add(self.saved_bytes as usize)
+        crate::compression::plain_bytes(self.bytes(), self.saved_bytes)
     }
 
     /// The stamp at or below which the selection gains no entries after this page.

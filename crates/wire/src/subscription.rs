@@ -75,10 +75,8 @@ impl Update {
 
     /// Its size once its chunks are expanded.
     pub fn plain_bytes(&self) -> usize {
-        self.streams
-            .iter()
-            .map(|stream| stream.saved_bytes as usize)
-            .fold(self.bytes(), usize::saturating_add)
+        let saved_bytes = self.streams.iter().map(|stream| stream.saved_bytes).fold(0, u64::saturating_add);
+        crate::compression::plain_bytes(self.bytes(), saved_bytes)
     }
 
     pub fn fragments_mut(&mut self) -> impl Iterator<Item = &mut Fragment> {
