@@ -76,7 +76,11 @@ pub fn records(stream: Stream, range: RangeInclusive<Index>) -> Vec<Record> {
 /// A lane's state is just the position of its tip.
 pub fn states(store: &Store) -> Vec<(Lane, Bytes)> {
     let state = |lane| store.tip(Stream { lane, ..LOCAL }).position.to_bytes();
-    IDENTITY.layout.all_lanes().map(|lane| (lane, state(lane))).collect()
+    // Like a server, it also has each added lane that the folder has.
+    let has = |lane: &Lane| {
+        IDENTITY.layout.has_lane(*lane) || store.tip(Stream { lane: *lane, ..LOCAL }).position.index > 0
+    };
+    (0..=IDENTITY.layout.max_lanes()).map(Lane).filter(has).map(|lane| (lane, state(lane))).collect()
 }
 
 pub fn from(index: Index) -> Seek {
