@@ -92,6 +92,7 @@ fn every_recipe_works_as_it_is_written() {
         abandon,
         deploy,
         add,
+        grow,
         drain,
         replace,
         relocate,
@@ -103,7 +104,7 @@ fn every_recipe_works_as_it_is_written() {
     operator
         .terminal
         .run("for disk in machines/central-{1..4}/disk; do install -D <(echo 48MiB) $disk; done");
-    for recipe in [deploy, add, drain, restart, renew, finalize] {
+    for recipe in [deploy, add, grow, drain, restart, renew, finalize] {
         operator.follow(&recipe);
     }
 
