@@ -355,6 +355,8 @@ Older entries use earlier words:
 | 671 | [Adding a region restarts no node](671-adding-a-region-without-restarts.md) | In use |
 | 700 | [Sends with no copy](700-sends-with-no-copy.md) | In use |
 | 701 | [The kernel's queue follows a connection's rate](701-the-send-queue-follows-the-rate.md) | In use |
+| 702 | [Copies keep their fair share of the disk](702-copies-keep-their-fair-share.md) | Rejected |
+| 703 | [The figures at 3 million a second, and the roofline](703-the-figures-at-three-million.md) | A measurement |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
 | 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
