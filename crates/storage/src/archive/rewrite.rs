@@ -17,7 +17,8 @@ use super::pages::OpenObject;
 use super::reader::Holder;
 use super::writer::put_object;
 use super::{
-    ArchiveReader, Bucket, MAX_OBJECT_BYTES, NewestEntries, Object, ObjectDirectory, Upload, sortable,
+    ArchiveReader, Bucket, MAX_OBJECT_BYTES, NewestEntries, Object, ObjectDirectory, Upload, records_named,
+    sortable,
 };
 use crate::DropRules;
 use crate::format::pack::PackOutput;
@@ -216,7 +217,10 @@ impl Examiner<'_> {
         let (reader, closing) = (self.reader, rows.pop().expect("an object has a record"));
         assert!(*closing.stream_state() == last.end, "O18: a rewrite of {:?} ends early", reader.stream);
         let folder = reader.folder.of_stream(reader.stream);
-        let superseded = self.bucket.list_after(&folder, &sortable(first), &sortable(last.last() + 1))?;
+        let mut superseded = self.bucket.list_after(&folder, &sortable(first), &sortable(last.last() + 1))?;
+        // After a repair of its middle, an object that ends in the run can still be the holder of earlier records.
+        let is_covered = |start: Index| start.max(self.trimmed + 1) >= first;
+        superseded.retain(|name| records_named(name).is_some_and(|it| is_covered(*it.start())));
 
         // A bundle needs only one tombstone for each shard. As in any object, a trim must be able to end at the last record.
         let bundles = split_at_closing(&rows).into_iter().flat_map(rebundle);

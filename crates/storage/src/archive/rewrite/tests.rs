@@ -27,21 +27,29 @@ impl Rig {
         ArchiveReader::new(RegionFolder::default(), Stream::default(), self.archive.clone())
     }
 
-    fn append(&mut self, entries: Vec<(Shard, usize)>, is_plain: bool) {
+    fn next_record(&mut self, entries: Vec<(Shard, usize)>) -> Record {
         let (index, mut header, mut chunks) =
-            (self.archive.index() + 1, Header::default(), ChunksBuilder::default());
+            (self.written.len() as u64 + 1, Header::default(), ChunksBuilder::default());
         let state = &mut header.stream_state;
         (state.position.index, state.clock) = (index, Stamp::end_of(Epoch(index)));
         (state.closed, state.newest_entry) = (Epoch(index), Epoch(index));
         for (shard, bytes) in &entries {
             chunks.add(*shard, stamp(index, shard.0), None, vec![1; *bytes].into());
         }
+        self.written.push(entries);
+        Record::build(header, b"an atomic entry", &mut chunks)
+    }
+
+    fn upload(&mut self, records: &[Record], is_plain: bool) {
         let usual = self.reader();
         let reader = if is_plain { ArchiveReader { format: BlockFormat::Plain, ..usual } } else { usual };
         self.ids += 1;
-        let records = [Record::build(header, b"an atomic entry", &mut chunks)];
-        self.archive.push(upload(&self.bucket, &reader, self.ids, index, &records).unwrap());
-        self.written.push(entries);
+        self.archive.push(upload(&self.bucket, &reader, self.ids, records[0].index(), records).unwrap());
+    }
+
+    fn append(&mut self, entries: Vec<(Shard, usize)>, is_plain: bool) {
+        let record = self.next_record(entries);
+        self.upload(&[record], is_plain);
     }
 
     /// Trims a shard through an epoch, and makes a pass from another on. Returns how many objects it wrote.
@@ -110,6 +118,17 @@ fn only_objects_that_are_mostly_dead_are_rewritten_and_neighbours_become_one() {
         let rows = rig.reader().records_from(&rig.bucket, 9).unwrap();
         assert!(rows.last().unwrap().changes().is_empty());
     }
+}
+
+/// BUG-4486.
+#[test]
+fn an_object_stays_while_it_holds_records_from_before_a_repair_of_its_middle() {
+    let mut rig = Rig::default();
+    let records = [KEPT, Shard(1), Shard(1)].map(|shard| rig.next_record(vec![(shard, 1000)]));
+    rig.upload(&records, false);
+    rig.upload(&records[1..2], false);
+    assert_eq!(rig.free(Shard(1), 3, 3, |_| {}), 1);
+    rig.judge();
 }
 
 #[test]
