@@ -5,13 +5,12 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.6.0
 
-No open bug loses data or gives a wrong answer. But the lines below on offsets, gaps, `oldest` and homes have corners where one is still possible. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
+One open bug gives a wrong answer: BUG-4320, after a restore. And the lines below on offsets, gaps, `oldest` and homes have corners where one is still possible. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
 
 These are what the fixes leave:
 
 - **Offsets** ([600](600-numberings-of-offsets.md)). Topics and regions from before format 8 keep their offsets, which begin at 0 in every region until their next overrule or restore, so another region's offset is not refused there.
   Putting all of a region's disks back to snapshots begins no new numbering. Two restores from one backup are kept apart only by the clock.
-- **For lanes that split,** a child must copy its parent's `Placement::numbering`. A value below 128 is 0.6.0's count of holes, which `OffsetNumberings::of_all_lanes` adds up, so a copy must not count twice.
 - **Kafka's groups** ([605](605-refusing-a-kafka-group-its-place.md)). `group move` to the region that already has a group does not reserve it. No test has a slow move of a Kafka group, or lost commits in two regions.
 - **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap. No seed overrules a lane that has shards.
 - **`oldest`** ([621](621-oldest-fails-rather-than-leave-a-hole.md)) can fail in an added or restored region until its own retention passes the holes. It checks tombstones for each shard alone, and a reader that resumes from its bookmark does not check.
@@ -32,21 +31,66 @@ These are what the fixes leave:
 - **The audit's `kafka_clients` has no verdict on this code.** Its one run, on starved cores, ended with groups 39,000 to 64,000 records behind. A skip was not ruled out, so run it on a quiet machine. Most of `testing/reproductions/list.txt` has not run since the rigs changed.
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
 
-The fast path has steps left:
+### The fast path
 
-- **3 million a second falls behind on one machine** ([661](661-the-figures-of-the-fast-path.md)). Two million take 11 cores with three lanes, at a p99 of 13 ms. PERFORMANCE.md and the README still have 0.5.0's figures.
-- **On a disk that is too slow for a while, copies take two thirds of it, and appends wait for seconds.** [660](660-the-real-disk.md) has a design. Compaction, a journaling filesystem and a physical disk are unmeasured.
-- **Not built:** sends with no copy, compressed chunks, and lanes that split. [646](646-one-interface-for-the-layout.md) lists what a split must change, and [662](662-a-record-summarizes-its-entries.md) who still walks entries.
+- FIGURES
+- **On a disk that is too slow for all regions' entries, appends wait behind copies.** The design of [660](660-the-real-disk.md) was tried, and lost (702). Five minutes on a real disk with compaction, ten minutes of full load, and Kafka's port beside Kafka are unmeasured.
+- Sends with no copy serve no client, no TLS link and no head's own records (700).
+- Packs, objects and bundles are sent uncompressed, and chunks under 400 bytes are not compressed. LZ4 takes the head's engine 420 ns for a JSON entry of 200 bytes (710). No test shows the LZ4 between regions by itself.
 - CUBIC and the exemption from striping have not run between separate machines, and Reno has not run at all. A path under 1 ms whose connections are capped above 128 MB/s gets one connection's worth ([650](650-sockets-on-short-paths.md)).
 - Writing in place has not been timed on NVMe, nor in the main job on a real disk with records of 64 KiB or more ([656](656-writing-the-log-in-place.md)).
 - A read's own pages get no derived sums, and pin whole records while their reader stalls. No test moves a striped connection between threads ([653](653-pages-as-slices.md), [654](654-heavy-readers-move.md)).
-- Overload still collapses a cluster of small clients, and two overloaded runs were killed, probably for memory ([640](640-mending-the-benchmark.md)).
+
+### Fleets
+
+- **Not built:** fair shares by cost, quotas, and one request for all of a node's lanes. So BUG-384 and 3800 stand, as do the silent cap on Kafka's connections and the queue behind compressed batches.
+  For shares: `lag_ms` and `Crowded` go to every client of a node, and the standing queue is at the heads as well as the inbox. A throttled socket must still have its pings read.
+- **Overload:** `overload` took 80% of its peak, against 85%. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
+- Holding batches behind a late node raised `crowd`'s p99 by about 14 ms, in two pairs of runs. It has since been narrowed (737).
+- A tail's SDK still visits every cursor, and updates are budgeted by a constant (736). `polls` had a p99 of 28 ms after 735, and 21 before, in one pair of runs. That is untraced.
+- **An agreement costs the engines 4 to 8% less, where the aim was half** (716). Its profile is flat, so it needs fewer commits. Timing in receipts adds about 2 ms to a client that makes only atomic appends (715).
+- With 6,000 clients an entry costs a third more than with 600, and 10,000 have not run. A checkpoint's pause with busy tables is untimed (717).
+- Two overloaded runs were killed, probably for the generator's memory ([640](640-mending-the-benchmark.md)). That has not recurred.
+
+### Weights and catching up
+
+- STALL
+- **30 million take 6.7 s, against 5,** with the machine half idle. The load tool's readers are the first suspect (726). `catch-up-long` takes 3.3 s, against 2.5. Over a round trip of 1.5 s, the first entry comes 5.3 s after a heal.
+- **With one lane for each node, weights may never rest.** A region that is over half full has no room for a half-speed node's seats: one script had a p99 of 1.1 s, and 13 moves in 25 s (725). It has no test.
+- Nothing here has run on separate machines. Long links do not use eight connections from their first byte, and larger admissions have no test.
+- Ejection for long round trips and slow links stays, since ten fault tests fail without it. A weak node is tried again every 5 to 40 minutes, which can cost seconds of lag.
+
+### Lanes that split
+
+- Growth splits the largest lane, and not the busiest, so it cannot isolate a hot shard. Undated keys and writers' names stay on the founding lanes. Reads to the end, counts and trims need the parent to serve (670, 680).
+- A lane that is placed but not yet split into, and loses every disk, waits for an overrule though it never had an entry. The seeds leave it one disk.
+- A node that alone committed a split before an overrule of the epoch lane may tell clients of it. No test needs `regain_splits`, or the second half of BUG-4445's fix. No seed overrules a lane with shards.
+- Only librdkafka, of Kafka's clients, has run through a split. The peak of a grown cluster is untimed, and so is whether large regions want two lanes for each node.
+- What BUG-3787 leaves: if a living region never had the lost records, readers wait.
+- On real processes, the independent check of splits (745) had no power cuts, S3, new region or weights. **Its six timed checks were late, on starved cores.**
+
+### The bucket and full disks
+
+- **Not built:** `sennit erase` (691 has a design), and a topic's retention in bytes. Kafka's commits and heartbeats can still wait behind a replay, and each new coordinator renews a dead member. Deleted topics keep memory, and thousands of retentions take an idle core.
+- **With several regions, a trim alone frees nothing in a bucket,** since that would move restored offsets (691). Dead entries under half of an object stay, and superseded objects that were copied to a new bucket are never deleted.
+- A Kafka replay of many partitions downloads 2.1 to 2.2 times what it consumes, against 2 (690). Replays were timed only in debug builds. The choice of queue for the bucket's reads has no test.
+- A search for an offset can still ask the bucket for what the disks have. BUG-3972 remains for a bucket that refuses only writes. Kafka's search by time reads from the first record without a bucket, in older topics, after a restore, and after one timestamp far in the future.
+- The seeds of `lifetimes` run without the bucket's invariants, so only those of `faults` judge O3 and O18.
+- BUG-3853 stays, since obeying a deletion ahead of its backlog would break K7. The eighth that bounds a small region's effect on shares is a judgment (740).
+
+### Tests
+
+- The planted bugs 3744, 4341, 4380, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
+- **Two checks of the seeds are weaker than they were.** `share_an_age` no longer awaits its answer, so a change that is logged late proves nothing: time it from the commit. The check of `status` lets it omit an added lane for ever: excuse that only until the region's split.
+- Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
+- The rigs of `testing/reproductions` are still separate copies. The audit, its drills and the reproductions run with 16 lanes, and not the default.
+- These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
 
 ## From 0.5.0 to 0.6.0
 
 Journal [530](530-the-first-fixes-after-0.5.0.md), [531](531-the-second-fixes-after-0.5.0.md), [533](533-the-third-fixes-after-0.5.0.md) and [535](535-the-last-fixes-of-0.6.0.md) say what was tested.
 
-1. **Outages:** BUG-3787, 3741, 3853, 3201, 3306, 3346, 3158, 3633, 3761, 3588, 3006, 3744, 3724, 3816, 3923 to 3925, 3971, 3972, 340 and 361. **BUG-3924 and 3925 are regressions, and 3201 is the price of the fix of 3057.** BUG-384 and 386 are untouched.
+1. **Outages:** BUG-3741, 3853, 3201, 3306, 3346, 3158, 3633, 3588, 3006, 3724, 3816, 3923 to 3925, 3971, 340 and 361. **BUG-3924 and 3925 are regressions, and 3201 is the price of the fix of 3057.** BUG-384 and 386 are untouched.
 2. **A restore refuses some bookmarks from inside its point** (BUG-334). The manual calls that a limit.
 3. **Tests that were loosened, or that fail by chance,** are as [below](#not-checked). The planted bugs have not all been run since 0.4.0.
 
@@ -192,14 +236,11 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
 - A region that fills takes its last entries on two replicas, and may have no room for their third copy (BUG-686). The process test of a full disk now adds two nodes before it demands every copy.
 - A new group waits 10 s if another region can be reached but its disks are full.
-- Once a Kafka group exists, a bucket keeps its objects for at least 31 days.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
-- Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
-- `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 
 ## Missed targets
@@ -223,7 +264,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
-- Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
 - In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. A third, short of CPU at a load of 51, had one of 10 s in the same fault. The audit [then timed many HTTP requests as one](bug-306-the-audit-timed-many-http-reads-as-one.md), which may explain them, but their records are gone. In seven others at loads up to 62, none took over 0.36 s.
 - At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
 - `status` is healthy, with no upload lag, until the scrub or a new head finds a lost object. It shows how long ago the scrub last went round, which a change of head forgets. A restore was refused for up to 25 s meanwhile, with a small bucket.
@@ -247,13 +287,13 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside` failed once, at a load average near 150. It then failed in 2 of 40 runs on a saturated disk, and in none of 120 on two cores. So a node was probably set aside for its slow syncs.
 - The limits of `reader_costs` are looser than their first versions. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
-- No test fails for BUG-303, 305 and 307, or without half of the fix of BUG-2761. BUG-2505 and 2506 have only seeds. `nor_is_it_if_the_segment_is_old` is weaker than its first form.
+- No test fails for BUG-303, 305 and 307. BUG-2505 and 2506 have only seeds.
 - The fixes of BUG-2506 and 2507 have had no review, and those from BUG-2651 on [only a reading](515-a-review-of-the-speed-work.md). The balancer's new rules have not run on separate machines. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, one script became an expected failure (BUG-2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
 - The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. The fixes of BUG-2380 to 2382 have had only a reading, and those of 2340, 2341 and 2360 none.
 - `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. It has passed since the fix of BUG-2321.
-- Three checks were loosened. `full_region.rs` counts only the parts of states. The reproduction of BUG-1480 accepts a `status` that names the loss. That of a group after a restore waits 39 s for the first upload, and not 14.
+- Two checks were loosened. The reproduction of BUG-1480 accepts a `status` that names the loss. That of a group after a restore waits 39 s for the first upload, and not 14.
 - Twelve real nodes on one core missed the benchmark's deadline, before and after the timeouts stretched. So did one run at 2.5 million a second on a full machine. Their violations were probably only those deadlines, and were not read.
 - [The audit since 0.4.0](263-the-audit-of-0.5.md) ran on a saturated machine, so it shows no promise of time. It left out retention by age or size, forced moves of groups, upgrades, TLS and Kafka's clients.
 - Object Lock and a bucket's redirect to its region have run only against mocks.
