@@ -33,7 +33,7 @@ These are what the fixes leave:
 
 ### The fast path
 
-- FIGURES
+- **3 million a second has no margin on one machine** (703). It holds for 5 s at 220,000 a core and a p99 of 22 ms, against 250,000 and 12. The one run of 40 s fell behind. `trickle`, `light`, `many-nodes`, `hot-shard`, `guards` and `spikes` miss too. Much of PERFORMANCE.md still has 0.5.0's figures.
 - **On a disk that is too slow for all regions' entries, appends wait behind copies.** The design of [660](660-the-real-disk.md) was tried, and lost (702). Five minutes on a real disk with compaction, ten minutes of full load, and Kafka's port beside Kafka are unmeasured.
 - Sends with no copy serve no client, no TLS link and no head's own records (700).
 - Packs, objects and bundles are sent uncompressed, and chunks under 400 bytes are not compressed. LZ4 takes the head's engine 420 ns for a JSON entry of 200 bytes (710). No test shows the LZ4 between regions by itself.
@@ -46,16 +46,16 @@ These are what the fixes leave:
 - **Not built:** fair shares by cost, quotas, and one request for all of a node's lanes. So BUG-384 and 3800 stand, as do the silent cap on Kafka's connections and the queue behind compressed batches.
   For shares: `lag_ms` and `Crowded` go to every client of a node, and the standing queue is at the heads as well as the inbox. A throttled socket must still have its pings read.
 - **Overload:** `overload` took 80% of its peak, against 85%. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
-- Holding batches behind a late node raised `crowd`'s p99 by about 14 ms, in two pairs of runs. It has since been narrowed (737).
-- A tail's SDK still visits every cursor, and updates are budgeted by a constant (736). `polls` had a p99 of 28 ms after 735, and 21 before, in one pair of runs. That is untraced.
+- `crowd`'s p99 rose by 7 to 14 ms with 720 to 722. Narrowing the hold (737) gained nothing, so the cause is unknown. With one lane for each node it is 12 to 15 ms.
+- A tail's SDK still visits every cursor, and updates are budgeted by a constant (736). **`polls` has had a p99 of 28 ms in all four runs since 735, and had 21 before.** That regression is untraced: suspect sending a poll's reads to one node.
 - **An agreement costs the engines 4 to 8% less, where the aim was half** (716). Its profile is flat, so it needs fewer commits. Timing in receipts adds about 2 ms to a client that makes only atomic appends (715).
 - With 6,000 clients an entry costs a third more than with 600, and 10,000 have not run. A checkpoint's pause with busy tables is untimed (717).
 - Two overloaded runs were killed, probably for the generator's memory ([640](640-mending-the-benchmark.md)). That has not recurred.
 
 ### Weights and catching up
 
-- STALL
-- **30 million take 6.7 s, against 5,** with the machine half idle. The load tool's readers are the first suspect (726). `catch-up-long` takes 3.3 s, against 2.5. Over a round trip of 1.5 s, the first entry comes 5.3 s after a heal.
+- **`catch-up` has stalled for 0.9 s in two of six runs since nodes got weights,** and in none of three before (703). It is probably a regression.
+- **30 million take 5.3 s, against 5,** in one run, and took 6.7 s on another host with the machine half idle. The load tool's readers are the first suspect (726). `catch-up-long` takes 3.3 s, against 2.5. Over a round trip of 1.5 s, the first entry comes 5.3 s after a heal.
 - **With one lane for each node, weights may never rest.** A region that is over half full has no room for a half-speed node's seats: one script had a p99 of 1.1 s, and 13 moves in 25 s (725). It has no test.
 - Nothing here has run on separate machines. Long links do not use eight connections from their first byte, and larger admissions have no test.
 - Ejection for long round trips and slow links stays, since ten fault tests fail without it. A weak node is tried again every 5 to 40 minutes, which can cost seconds of lag.
@@ -65,7 +65,7 @@ These are what the fixes leave:
 - Growth splits the largest lane, and not the busiest, so it cannot isolate a hot shard. Undated keys and writers' names stay on the founding lanes. Reads to the end, counts and trims need the parent to serve (670, 680).
 - A lane that is placed but not yet split into, and loses every disk, waits for an overrule though it never had an entry. The seeds leave it one disk.
 - A node that alone committed a split before an overrule of the epoch lane may tell clients of it. No test needs `regain_splits`, or the second half of BUG-4445's fix. No seed overrules a lane with shards.
-- Only librdkafka, of Kafka's clients, has run through a split. The peak of a grown cluster is untimed, and so is whether large regions want two lanes for each node.
+- Only librdkafka, of Kafka's clients, has run through a split. A region grown from 3 lanes to 6 costs the same at 3 million a second as one founded so. Its peak is untimed, and so is whether large regions want two lanes for each node.
 - What BUG-3787 leaves: if a living region never had the lost records, readers wait.
 - On real processes, the independent check of splits (745) had no power cuts, S3, new region or weights. **Its six timed checks were late, on starved cores.**
 
@@ -75,12 +75,13 @@ These are what the fixes leave:
 - **With several regions, a trim alone frees nothing in a bucket,** since that would move restored offsets (691). Dead entries under half of an object stay, and superseded objects that were copied to a new bucket are never deleted.
 - A Kafka replay of many partitions downloads 2.1 to 2.2 times what it consumes, against 2 (690). Replays were timed only in debug builds. The choice of queue for the bucket's reads has no test.
 - A search for an offset can still ask the bucket for what the disks have. BUG-3972 remains for a bucket that refuses only writes. Kafka's search by time reads from the first record without a bucket, in older topics, after a restore, and after one timestamp far in the future.
+- **Rewriting objects is new, and a seed has already found a loss in it** (BUG-4486). An object that overlaps a repair keeps its dead entries.
 - The seeds of `lifetimes` run without the bucket's invariants, so only those of `faults` judge O3 and O18.
 - BUG-3853 stays, since obeying a deletion ahead of its backlog would break K7. The eighth that bounds a small region's effect on shares is a judgment (740).
 
 ### Tests
 
-- The planted bugs 3744, 4341, 4380, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
+- BUG-4320 has no test, since its seed no longer shows it. The planted bugs 3744, 4341, 4343, 4380, 4400, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
 - **Two checks of the seeds are weaker than they were.** `share_an_age` no longer awaits its answer, so a change that is logged late proves nothing: time it from the commit. The check of `status` lets it omit an added lane for ever: excuse that only until the region's split.
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
 - The rigs of `testing/reproductions` are still separate copies. The audit, its drills and the reproductions run with 16 lanes, and not the default.
