@@ -88,7 +88,7 @@ impl Follow {
         // Until a node has spoken, there may be regions that the cluster file does not list.
         let unknown = |origin: Origin| view.has_pong && origin.0 >= view.origins;
         let is_impossible = |origin, stamp: Stamp, lane| {
-            stamp.origin() != origin || unknown(origin) || !view.may_have_lane(lane)
+            stamp.origin() != origin || unknown(origin) || view.is_impossible_lane(lane)
         };
         let seen = self.context.seen.iter().map(|(origin, stamp)| (origin, stamp, stamp.lane()));
         let claimed = self.claims.iter().map(|it| (it.stamp.origin(), it.stamp, it.anchor.lane));
@@ -105,13 +105,27 @@ impl Follow {
         })
     }
 
+    /// The context's stamps from lanes that the client has yet to hear of.
+    fn unheard<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Stamp> + 'a {
+        self.context.seen.iter().map(|(_, stamp)| stamp).filter(|stamp| !view.may_have_lane(stamp.lane()))
+    }
+
     fn take_answers(&mut self, ctx: &mut OpContext) -> Result<(), ContextError> {
         let local = self.context.seen[ctx.view.origin];
         for (lane, call) in self.asked.clone() {
             let Some(answer) = ctx.take_end(call) else { continue };
             self.asked.remove(&lane);
             self.has_answer = true;
-            let is_unissued = answer.map_err(ContextError::Refused)?.clock < local && lane == local.lane();
+            let end = answer.map_err(ContextError::Refused)?;
+            // X4: the client has every split up to this answer.
+            let is_passed = |stamp: &Stamp| match stamp.origin() == ctx.view.origin {
+                true => end.clock >= *stamp,
+                false => admits(&end.deps, *stamp),
+            };
+            if let Some(stamp) = self.unheard(ctx.view).find(is_passed) {
+                return Err(ContextError::Forged(stamp));
+            }
+            let is_unissued = end.clock < local && lane == local.lane();
             // A stamp from a lost history is not forged, and its anchor is about to show that.
             if is_unissued && !self.claims.iter().any(|it| it.stamp == local && it.call.is_some()) {
                 return Err(ContextError::Forged(local));
@@ -140,7 +154,10 @@ impl Follow {
             };
             if is_sure {
                 continue;
-            } else if view.has_pong && (origin == view.origin || is_bound || admits(&view.deps, *stamp)) {
+            } else if view.has_pong
+                && view.may_have_lane(anchor.lane)
+                && (origin == view.origin || is_bound || admits(&view.deps, *stamp))
+            {
                 let (stamp, place, anchor) = (*stamp, claim.place, *anchor);
                 match claim.call.get_or_insert_with(|| VerifyCall::begin(ctx, stamp, place, anchor)).poll(ctx)
                 {
@@ -163,7 +180,7 @@ impl Follow {
         self.take_answers(ctx)?;
         // An answer may have shown a stamp to be admitted.
         let is_verified = is_verified || self.verify(ctx)?;
-        let is_missing = self.missing(ctx.view).is_some();
+        let is_missing = self.missing(ctx.view).is_some() || self.unheard(ctx.view).next().is_some();
         match ctx.view.outage {
             Some(outage) if is_missing || outage != Outage::Stopped => {
                 return Err(ContextError::Outage(outage));
@@ -204,7 +221,9 @@ impl Follow {
         let at = |place| (place, layout.data_lanes().nth(place).expect("it is below the count"));
         let (place, lane) = match self.next_place {
             Some(place) => at(place),
-            None if local > ctx.view.after => (local.lane().0.into(), local.lane()),
+            None if local > ctx.view.after && ctx.view.may_have_lane(local.lane()) => {
+                (local.lane().0.into(), local.lane())
+            }
             None => at(ctx.view.random.u16(..count as u16).into()),
         };
         self.asked.entry(lane).or_insert_with(|| ctx.ask_end(lane, Selection::Only(Vec::new())));

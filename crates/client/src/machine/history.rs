@@ -50,6 +50,8 @@ pub struct HistoryCheck {
     pub(super) guards: BTreeMap<(Stamp, Anchor), CheckState>,
     /// Those that have yet to be.
     pub(super) unasked: Vec<(Stamp, Anchor)>,
+    /// A conditional append is waiting for routes that have its anchor's lane.
+    pub(super) awaits_lane: bool,
     /// The generation with which each lane was last overruled.
     pub(super) overrules: BTreeMap<Lane, Generation>,
     /// When the client heard of the region's newest numbering of offsets.

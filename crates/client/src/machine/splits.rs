@@ -33,7 +33,13 @@ impl View {
         fence > self.splits_known_to
     }
 
-    /// Whether a stamp or an anchor can name the lane. A region places its lanes before any region splits into them.
+    /// Whether no growth could give the cluster this lane.
+    pub(super) fn is_impossible_lane(&self, lane: Lane) -> bool {
+        lane.0 > self.layout.max_lanes()
+    }
+
+    /// Whether the lane exists or is planned, as far as the client has heard. Its routes may be old, or its region cut off,
+    /// so a real stamp or anchor can name another.
     pub(super) fn may_have_lane(&self, lane: Lane) -> bool {
         let most = match self.routes.lanes.len() {
             0 if !self.has_pong => self.layout.max_lanes(),

@@ -402,10 +402,13 @@ fn a_context_or_bookmark_that_cannot_be_honoured_gets_a_clear_error_and_moves_no
         context.seen[Origin(place)] = stamp;
         trial.run(Follow::new(&trial.session, context)).unwrap_err()
     };
-    for (place, lane, origin) in [(0, 0, 0), (1, 0, 0), (1, 99, 1), (5, 0, 5)] {
+    for (place, lane, origin) in [(0, 0, 0), (1, 0, 0), (1, 257, 1), (5, 0, 5)] {
         assert!(matches!(follow(place, lane, origin), ContextError::Forged(_)));
     }
-    assert!(matches!(follow(1, 0, 1), ContextError::NotYetHere { region, .. } if region == "r1"));
+    // The other region may have grown to lane 99 since this one last heard from it.
+    for lane in [0, 99] {
+        assert!(matches!(follow(1, lane, 1), ContextError::NotYetHere { region, .. } if region == "r1"));
+    }
     let foreign = Context { cluster: Default::default(), ..empty.clone() };
     assert_eq!(trial.run(Follow::new(&trial.session, foreign.clone())), Err(ContextError::OtherCluster));
     assert!(trial.region.client.after().epoch() < Epoch(1000));

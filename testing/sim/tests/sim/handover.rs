@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    AppendKey, Bookmark, Conditions, Entry, NewEntry, ProducerId, ReadError, RecordSequence, Refusal, Run,
-    Session, ShardSet, Start, Until,
+    AppendKey, Bookmark, Conditions, ContextError, Entry, NewEntry, ProducerId, ReadError, RecordSequence,
+    Refusal, Run, Session, ShardSet, Start, Until,
 };
 use sennit_protocol::messages::{AtomicMessage, HeadMessage, ToParticipant};
 use sennit_sim::{Envelope, Output, Party, Process, Shape, World};
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request, Response};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request, Response, Stamp};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -736,4 +736,54 @@ fn a_context_from_a_child_is_followed_where_its_split_has_yet_to_arrive() {
     world.run_for(SECOND);
     world.mend_all();
     assert_eq!(wait(&mut world, &found)[0].stamp.lane(), CHILD);
+}
+
+#[test]
+fn a_context_from_a_lane_that_a_region_has_yet_to_hear_of_waits() {
+    let mut world = World::healthy(shape(&[3, 3]));
+    let (east, west) = (connect(&mut world, EAST), connect(&mut world, WEST));
+    let deaf = Party::Client(west.id);
+    world.drop_messages(move |it| it.ends().1 == deaf);
+    grow(&mut world, 3);
+    let (stamp, context) =
+        call(&mut world, &east, async |it| (it.append(MOVED, "1").await.unwrap(), it.context()));
+    assert!(stamp.lane() == CHILD && !has_heard_of_split(&mut world, &west));
+    let followed = start(&mut world, &west, async move |it| it.follow(&context).await);
+    world.run_for(SECOND / 10);
+    world.clear_filter();
+    wait(&mut world, &followed).unwrap();
+}
+
+#[test]
+fn a_guard_from_a_lane_that_the_client_has_yet_to_hear_of_waits() {
+    let mut world = World::healthy(shape(&[3]));
+    let (ahead, late) = (connect(&mut world, EAST), connect(&mut world, EAST));
+    let deaf = Party::Client(late.id);
+    world.drop_messages(move |it| it.ends().1 == deaf);
+    grow(&mut world, 3);
+    let bookmark = call(&mut world, &ahead, async |it| {
+        it.append(MOVED, "1").await.unwrap();
+        read(&it, [MOVED], Start::Beginning).await.1
+    });
+    assert!(!has_heard_of_split(&mut world, &late));
+    let guard = Conditions::new().tag("seat").unless_changed(&bookmark);
+    let appended = start(&mut world, &late, async move |it| it.append_if([MOVED], "2", &guard).await);
+    world.run_for(SECOND / 10);
+    world.clear_filter();
+    wait(&mut world, &appended).unwrap();
+}
+
+#[test]
+fn a_context_from_a_lane_that_its_epoch_did_not_have_is_forged() {
+    let mut world = World::healthy(shape(&[3, 3]));
+    let (east, west) = (connect(&mut world, EAST), connect(&mut world, WEST));
+    let mut context =
+        call(&mut world, &east, async |it| it.append(0, "1").await.map(|_| it.context()).unwrap());
+    let forged = Stamp::new(context.seen[EAST].epoch(), 1, CHILD, EAST);
+    context.seen[EAST] = forged;
+    for process in [east, west] {
+        let context = context.clone();
+        let outcome = call(&mut world, &process, async move |it| it.follow(&context).await);
+        assert!(matches!(outcome, Err(ContextError::Forged(stamp)) if stamp == forged), "{outcome:?}");
+    }
 }
