@@ -232,11 +232,11 @@ fn a_small_entry_overtakes_a_large_page_that_has_begun_to_leave() {
     world.finish();
 }
 
-/// Seeds 71003965, 80601661 and 80604677. A region that has no retention yet keeps no room for the others. Central
-/// could never admit an entry as large as its disks, and so no retention could free them, or east's.
+/// Seeds 71003965, 80601661 and 80604677. Central could never admit an entry as large as its disks, and so no retention
+/// could free them, or east's. With two regions, an entry may take a third of the 768 KiB beyond the reserve.
 #[test]
 fn an_entry_that_would_fill_an_empty_disk_is_refused_and_smaller_ones_go_on() {
-    for (bytes, fits) in [(1 << 20, false), (760 << 10, false), (380 << 10, true)] {
+    for (bytes, fits) in [(1 << 20, false), (760 << 10, false), (380 << 10, false), (240 << 10, true)] {
         let mut shape = Shape::of(&[3, 3], 1, 1);
         shape.storage.max_bytes = Some(1 << 20);
         let mut world = World::healthy(shape);
