@@ -927,3 +927,35 @@ fn atomic_appends_pass_one_that_is_unanswered() {
     shop.world.run_for(Duration::from_secs(5));
     assert!(done.is_ready(), "they wait for the first");
 }
+
+/// BUG-4487. The reader has heard of neither the deletion nor the raise when the split heals.
+#[test]
+fn a_reader_skips_nothing_when_a_raise_meets_a_deletion() {
+    let mut shop = Shop::open(1);
+    let got = Rc::new(RefCell::new(Vec::new()));
+    let shared = got.clone();
+    let (_process, ending) = shop.start(EAST, async move |client, topic| {
+        let mut reader = client.session().read([&topic], Start::Beginning, Until::Forever).await.unwrap();
+        loop {
+            match reader.next().await.unwrap() {
+                Ok(entry) => shared.borrow_mut().push(number(&entry)),
+                Err(error) => return error,
+            }
+        }
+    });
+    shop.world.run_for(Duration::from_secs(1));
+    shop.world.isolate(WEST);
+    shop.raise(WEST, 8);
+    shop.run(WEST, async |client, topic| {
+        let session = client.session();
+        for number in 0..2 * KEYS {
+            session.append(&topic, entry(number)).await.unwrap();
+        }
+    });
+    shop.run(EAST, async |client, _| client.delete_topic("orders").await.unwrap());
+    shop.world.mend_all();
+    shop.world.run_for(Duration::from_secs(5));
+    let got = got.take();
+    assert_eq!(got, Vec::from_iter(0..got.len() as u64));
+    assert!(matches!(shop.wait(&ending), sennit::ReadError::Deleted(_)));
+}

@@ -59,7 +59,9 @@ pub(super) fn needs_fence(before: Option<&TopicDefinition>, after: &TopicDefinit
     let counts = |it: &TopicDefinition| (it.shards, it.options.raised_to, it.options.raises.len());
     let has_changed =
         before.is_none_or(|it| counts(it) != counts(after) || it.loose_periods != after.loose_periods);
-    after.options.raised_to > 0 && !after.options.is_deleted && has_changed
+    // A reader that has yet to hear of a deletion would go on without the new shards (BUG-4487).
+    let has_grown = before.is_some_and(|it| it.shards < after.shards);
+    after.options.raised_to > 0 && if after.options.is_deleted { has_grown } else { has_changed }
 }
 
 /// A restored catalogue may have raises that came after the region's last restored record, and so lack their fences.
