@@ -66,6 +66,7 @@ These are what the fixes leave:
 - A lane that is placed but not yet split into, and loses every disk, waits for an overrule though it never had an entry. The seeds leave it one disk.
 - A node that alone committed a split before an overrule of the epoch lane may tell clients of it. No test needs `regain_splits`, or the second half of BUG-4445's fix. No seed overrules a lane with shards.
 - Only librdkafka, of Kafka's clients, has run through a split. A region grown from 3 lanes to 6 costs the same at 3 million a second as one founded so. Its peak is untimed, and so is whether large regions want two lanes for each node.
+- BUG-4485 has relatives that nobody has traced: a head's `drop_overdue`, and the client's `FindDeps` and `take_on_signed`, trust only lanes that they know.
 - What BUG-3787 leaves: if a living region never had the lost records, readers wait.
 - On real processes, the independent check of splits (745) had no power cuts, S3, new region or weights. **Its six timed checks were late, on starved cores.**
 
