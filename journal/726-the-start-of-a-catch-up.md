@@ -32,6 +32,22 @@ These are single runs on 32 cores, with three lanes. The host withheld up to 1.5
 
 So they gain nothing here. **`catch-up` may have become worse,** and needs alternating runs. The suspects are the pacer's first 1.5 s, a larger window for copies, and the host.
 
+### The stall in `catch-up`
+
+These ran on ac2e9cb4 with 16 lanes, cut to 28 s, with each suspect undone by a switch. The first two rows had one VM, and the rest another. No host withheld over 0.2 cores.
+
+| Undone | Longest stall, ms |
+|---|---|
+| Nothing | **643**, 135, 293, 164, 121, 127 |
+| All | 84, 69, 69 |
+| Moves by weight | 133, 176, 175, **541** |
+| The window by the disk's own time | 100, 139, 106 |
+| The pacer's floor and the first window | 83, 95, 92 |
+
+Both long stalls were local delivery to the reader of the hottest shard, late in the catch-up. Appends flowed, and no lane moved. So moves are not the cause.
+Probably the floor and the larger window push copies harder, and that reader's local entries wait behind the backlog. Three runs cannot tell those two apart.
+The next thing to try is to remove the floor and the first window, unless they gain on separate machines. With the default lanes, three runs stalled for 117 to 260 ms.
+
 ### The roofline of 30 million
 
 The servers used 3.5, 12, 14, 17, 17, 12, 11 and 6 cores in the seconds after the heal, so the machine was never full. These are estimates from one profile.

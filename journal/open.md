@@ -54,7 +54,7 @@ These are what the fixes leave:
 
 ### Weights and catching up
 
-- **`catch-up` has stalled for 0.9 s in two of six runs since nodes got weights,** and in none of three before (703). It is probably a regression.
+- **`catch-up` has stalled for 0.9 s in two of six runs since nodes got weights,** and in none of three before (703). It is a regression, seen only with 16 lanes so far. Moves are not the cause, and the pacer's floor probably is (726).
 - **30 million take 5.3 s, against 5,** in one run, and took 6.7 s on another host with the machine half idle. The load tool's readers are the first suspect (726). `catch-up-long` takes 3.3 s, against 2.5. Over a round trip of 1.5 s, the first entry comes 5.3 s after a heal.
 - **With one lane for each node, weights may never rest.** A region that is over half full has no room for a half-speed node's seats: one script had a p99 of 1.1 s, and 13 moves in 25 s (725). It has no test.
 - Nothing here has run on separate machines. Long links do not use eight connections from their first byte, and larger admissions have no test.
