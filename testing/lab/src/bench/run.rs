@@ -33,6 +33,8 @@ pub(super) struct Run {
     /// The start of the warm-up, which is zero on the run's clock.
     pub start: OnceLock<Instant>,
     pub sources_made: AtomicU32,
+    /// The region that a recipe has started on empty folders, until its disks are back.
+    pub without_disks: Mutex<Option<Origin>>,
 }
 
 /// Work under way on a thread of its own. Dropping it stops the work.
@@ -51,6 +53,10 @@ pub(super) struct GateKeeper {
 }
 
 impl Run {
+    pub fn without_disks(&self) -> MutexGuard<'_, Option<Origin>> {
+        self.without_disks.lock().expect("nothing panics while it is held")
+    }
+
     pub fn now_us(&self) -> u64 {
         self.start.get().map_or(0, |start| start.elapsed().as_micros() as u64)
     }

@@ -126,7 +126,7 @@ impl Settings {
         let recorder = history.map(|path| Recorder::create(&path, header, alone, first_name)).transpose()?;
 
         let (tag, parts) = (heading.tag, origins.iter().map(|origin| (*origin, self.part.index)).collect());
-        let (series, start, sources_made) = Default::default();
+        let (series, start, sources_made, without_disks) = Default::default();
         let (part, results) = (self.part, Mutex::new(Results { heading, parts, ..Results::default() }));
         Ok(Run {
             workload,
@@ -142,6 +142,7 @@ impl Settings {
             results,
             start,
             sources_made,
+            without_disks,
         })
     }
 }

@@ -161,9 +161,11 @@ impl<'a, 'run> Operator<'a, 'run> {
             }
             Recipe::UnmountDisks => {
                 self.apply_to_each(&nodes, |node| Fault::Unmount { node }).await?;
+                *self.nemesis.run.without_disks() = Some(origin);
                 self.start_each(&nodes).await?;
                 sleep(MISTAKE_LASTS).await;
                 self.mount_each(&nodes).await?;
+                *self.nemesis.run.without_disks() = None;
             }
             Recipe::ExcludeNode => {
                 self.apply_to_each(&nodes, |node| Fault::Kill { node }).await?;

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use futures::future::{join, join_all, try_join_all};
 use sennit::{ContextError, Pending, ReadError, Until, Writer};
 use sennit_checker::{self as history, Event};
-use sennit_wire::Shard;
+use sennit_wire::{Outage, Shard};
 
 use super::author::{Author, Draft};
 use crate::bench::BenchError;
@@ -184,6 +184,8 @@ impl<'run> RandomClient<'run> {
             Ok(reading.bookmark())
         };
         let region = run.name_of(actor.origin);
+        let lacks_disks = || *run.without_disks() == Some(actor.origin);
+        let lacked_disks = lacks_disks();
         match tokio::time::timeout(run.workload.patience, read).await {
             Ok(Ok(bookmark)) => self.bookmark = bookmark,
             Ok(Err(ReadError::Trimmed { .. })) if run.may_trim => self.bookmark = ReadStart::END,
@@ -192,6 +194,8 @@ impl<'run> RandomClient<'run> {
                 | ReadError::EndUnknown(_)
                 | ReadError::Bookmark(ContextError::NotYetHere { .. } | ContextError::Unavailable),
             )) => {}
+            // A client says so after three pings, and the mistake lasts about as long.
+            Ok(Err(ReadError::Outage(Outage::Unfounded))) if lacked_disks || lacks_disks() => {}
             Ok(Err(error)) => run.violation(format!("a read to the end in {region} failed: {error}")),
             Err(_) => run.violation(format!("a read to the end in {region} never got there")),
         }
