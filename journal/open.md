@@ -31,6 +31,9 @@ These are what the fixes leave:
 - **The audit's `kafka_clients` has no verdict on this code.** Its one run, on starved cores, ended with groups 39,000 to 64,000 records behind. A skip was not ruled out, so run it on a quiet machine. Most of `testing/reproductions/list.txt` has not run since the rigs changed.
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
 
+**A Kafka producer was once acknowledged with no offset,** in `test_history.py`, just after a trim and a restart of every node. The record was stored once. The test then passed 55 runs of 55, so the cause is untraced, and it may be a regression.
+The broker answers -1 if it cannot look the offset up, and now logs why. A retry of a batch that has since been trimmed is one suspect, and a lookup that times out is another.
+
 ### The fast path
 
 - **3 million a second has no margin on one machine** (703). It holds for 5 s at 220,000 a core and a p99 of 22 ms, against 250,000 and 12. The one run of 40 s fell behind. `trickle`, `light`, `many-nodes`, `hot-shard`, `guards` and `spikes` miss too. Much of PERFORMANCE.md still has 0.5.0's figures.
