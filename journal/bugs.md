@@ -582,6 +582,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4485](bug-4485-a-real-stamp-of-a-new-lane-was-called-forged.md) | low | fixed | A real stamp of a new lane was called forged |
 | [4486](bug-4486-a-rewrite-deleted-an-object-that-still-held-records.md) | critical | fixed | A rewrite deleted an object that still held earlier records |
 | [4487](bug-4487-a-reader-skipped-entries-when-a-raise-met-a-deletion.md) | high | fixed | A reader skipped entries when a raise met a deletion |
+| [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 
 <!-- end -->
 

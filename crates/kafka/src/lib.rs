@@ -17,6 +17,7 @@
 //! | `offset_map` | Which of Kafka's offsets stands for one of the log's? |
 //! | `atomic` | Which copy of an atomic entry is primary, and how is each marked? |
 //! | `in_flight` | Is a producer held back by its own limit? |
+//! | `base_offset` | Which offset is a stored batch acknowledged with? |
 //! | `produce` | How does a batch become entries? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
 //! | `time_index` | Which record is the first since a time? |
@@ -32,6 +33,7 @@ mod admin;
 mod api;
 mod atomic;
 mod balance;
+mod base_offset;
 mod batch;
 mod bounds;
 mod broker;
