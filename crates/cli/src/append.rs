@@ -104,8 +104,14 @@ const MAX_JSON_EXPANSION: u64 = 16;
 
 fn parse_json(line: &[u8]) -> anyhow::Result<EntryInput> {
     // The error counts lines from this one.
-    serde_json::from_slice(line)
-        .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))
+    let mut entry: EntryInput = serde_json::from_slice(line)
+        .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))?;
+    match entry.take_terms() {
+        Some(_) => {
+            Err(anyhow!("only a batch over HTTP takes keys, tag_keys, tags, guards and unless_changed"))
+        }
+        None => Ok(entry),
+    }
 }
 
 fn parse_header(text: &str) -> Result<(String, String), &'static str> {

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use sennit_wire::Shard;
 use serde::Serialize;
 
-pub use crate::json_input::EntryInput;
+pub use crate::json_input::{EntryInput, OtherKey, TermsInput};
 use crate::{Client, Entry, Snapshot, Topic, TopicSize};
 
 /// Bytes are given as text if they are UTF-8, and otherwise in the field that ends in `_base64`.

@@ -11,7 +11,51 @@ use crate::{AsEntry, Metadata, RichEntry};
 /// An entry that is read from JSON. What the log gave it, such as its stamp and its shards, is ignored.
 #[derive(Debug, Deserialize)]
 #[serde(try_from = "Fields")]
-pub struct EntryInput(Form);
+pub struct EntryInput(Form, Option<Box<TermsInput>>);
+
+/// What an entry of a batch may ask for, beyond being appended by its own key.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct TermsInput {
+    /// Further keys, to which it goes atomically.
+    pub keys: Vec<OtherKey>,
+    /// Whether each of its keys is also a tag, on that key's shard.
+    pub tag_keys: bool,
+    pub tags: Vec<Vec<u8>>,
+    pub guards: Vec<Vec<u8>>,
+    /// A bookmark's text.
+    pub unless_changed: Option<String>,
+}
+
+#[derive(Debug, Deserialize, PartialEq, Eq)]
+#[serde(from = "KeyFields")]
+pub struct OtherKey {
+    /// None for the topics that the entry is appended to anyway.
+    pub topic: Option<String>,
+    pub key: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "a key is a string, or an object with `topic` and `key`")]
+enum KeyFields {
+    Alone(String),
+    OfTopic { topic: String, key: String },
+}
+
+impl From<KeyFields> for OtherKey {
+    fn from(fields: KeyFields) -> Self {
+        match fields {
+            KeyFields::Alone(key) => Self { topic: None, key: key.into() },
+            KeyFields::OfTopic { topic, key } => Self { topic: Some(topic), key: key.into() },
+        }
+    }
+}
+
+impl EntryInput {
+    /// Whoever appends the entry must take these, and meet or refuse them.
+    pub fn take_terms(&mut self) -> Option<Box<TermsInput>> {
+        self.1.take()
+    }
+}
 
 #[derive(Debug)]
 enum Form {
@@ -32,6 +76,15 @@ struct Fields {
     is_null: bool,
     data: Option<String>,
     data_base64: Option<String>,
+    #[serde(default)]
+    keys: Vec<OtherKey>,
+    #[serde(default)]
+    tag_keys: bool,
+    #[serde(default)]
+    tags: Vec<String>,
+    #[serde(default)]
+    guards: Vec<String>,
+    unless_changed: Option<String>,
     origin: Option<IgnoredAny>,
     stamp: Option<IgnoredAny>,
     shards: Option<IgnoredAny>,
@@ -65,6 +118,10 @@ impl TryFrom<Fields> for EntryInput {
 
     fn try_from(fields: Fields) -> Result<Self, String> {
         let Fields { headers, raw_headers, timestamp_ms, is_null, .. } = fields;
+        let Fields { keys, tag_keys, tags, guards, unless_changed, .. } = fields;
+        let [tags, guards] = [tags, guards].map(|names| names.into_iter().map(String::into_bytes).collect());
+        let terms = TermsInput { keys, tag_keys, tags, guards, unless_changed };
+        let terms = (terms != TermsInput::default()).then(|| Box::new(terms));
         let key = bytes("key", fields.key, fields.key_base64)?;
         let data = match (bytes("data", fields.data, fields.data_base64)?, is_null) {
             (None, false) => return Err("an entry needs data or data_base64".into()),
@@ -78,7 +135,7 @@ impl TryFrom<Fields> for EntryInput {
         };
         let (data, headers) = match (data, raw_headers, timestamp_ms) {
             (Some(data), None, None) => {
-                return Ok(Self(Form::Plain(data, Metadata { key, headers: headers.collect() })));
+                return Ok(Self(Form::Plain(data, Metadata { key, headers: headers.collect() }), terms));
             }
             (data, None, _) => {
                 (data, headers.map(|(name, value)| (name.into(), Some(value.into()))).collect())
@@ -95,7 +152,7 @@ impl TryFrom<Fields> for EntryInput {
                 (data, all)
             }
         };
-        Ok(Self(Form::Rich(RichEntry { key, data, timestamp_ms, headers })))
+        Ok(Self(Form::Rich(RichEntry { key, data, timestamp_ms, headers }), terms))
     }
 }
 

@@ -78,6 +78,8 @@ pub use metadata::{
 pub use offsets::{Backlog, Gaps, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
+#[doc(hidden)]
+pub use recipes::batch::{BatchKey, OwnTerms, Unsent};
 pub use recipes::group::{
     GroupMove, GroupPlace, GroupStatus, Member, MemberStatus, Output, RepeatedWork, ShardLag, StampRange,
 };

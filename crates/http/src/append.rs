@@ -7,7 +7,8 @@ use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Query;
 use axum::http::{HeaderMap, Uri};
 use http_body_util::LengthLimitError;
-use sennit::{AppendError, Conditions, Refusal, Session, WithMetadata};
+use sennit::json::TermsInput;
+use sennit::{AppendError, BatchKey, OwnTerms, Refusal, Session, WithMetadata};
 use sennit_gateway::Permit;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,7 +17,8 @@ use tokio::time::timeout;
 use crate::caller::HttpCaller;
 use crate::fields::{parse_key, parse_metadata};
 use crate::problem::Problem;
-use crate::repeated::Repeated;
+use crate::repeated::{Repeated, parse_flag};
+use crate::terms::{Target, parse_keys};
 use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
 /// A body no longer than this is read without a permit. The limit on connections bounds those.
@@ -26,22 +28,10 @@ pub const SMALL_BODY_BYTES: u64 = 32 << 10;
 pub struct AppendQuery {
     shards: Option<String>,
     topic: Option<String>,
-    key: Option<String>,
-    context: Option<String>,
-    unless_changed: Option<String>,
     #[serde(flatten)]
     repeated: Repeated,
-}
-
-fn parse_conditions(
-    tags: Vec<String>,
-    guards: Vec<String>,
+    tag_keys: Option<String>,
     unless_changed: Option<String>,
-) -> Result<Conditions, Problem> {
-    let tagged = tags.into_iter().fold(Conditions::new(), Conditions::tag);
-    let conditions = guards.into_iter().fold(tagged, Conditions::guard);
-    let Some(bookmark) = unless_changed else { return Ok(conditions) };
-    Ok(conditions.unless_changed(&bookmark.parse().map_err(Problem::bad_request)?))
 }
 
 pub async fn append(
@@ -53,20 +43,25 @@ pub async fn append(
     let key = headers.get("idempotency-key");
     let attempt = async {
         let caller = caller?;
-        let Query(AppendQuery { shards, topic, key: entry_key, context, unless_changed, repeated }) =
+        let Query(AppendQuery { shards, topic, repeated, tag_keys, unless_changed }) =
             Query::try_from_uri(&uri)?;
-        let [tags, guards, tags_on, guards_on, entry_headers] = repeated.sort(
-            ["tag", "guard", "tag_on", "guard_on", "header"],
-            "shards, topic, key, context, unless_changed",
+        let [keys, keys_on, tags, guards, tags_on, guards_on, entry_headers, contexts] = repeated.sort(
+            ["key", "key_on", "tag", "guard", "tag_on", "guard_on", "header", "context"],
+            "shards, topic, tag_keys, unless_changed",
         )?;
-        let conditions = parse_conditions(tags, guards, unless_changed)?;
-        let key = key.map(parse_key).transpose()?;
-        let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
-        let session = caller.session(context.as_deref()).await?;
+        let (own_key, keys) = parse_keys(keys, &keys_on)?;
+        let [tags, guards] = [tags, guards].map(|names| names.into_iter().map(String::into_bytes).collect());
+        let terms =
+            TermsInput { keys, tag_keys: parse_flag("tag_keys", tag_keys)?, tags, guards, unless_changed };
+        let key = key.map(parse_key).transpose()?.map(|(BatchKey::Checked(key) | BatchKey::Unique(key))| key);
+        let metadata = parse_metadata(own_key, &entry_headers, &headers)?;
+        let session = caller.session(&contexts).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
+        let OwnTerms { shards, conditions } =
+            Target::new(&caller, shards).resolve(metadata.key.as_deref(), terms).await?;
         let conditions = session.client().resolve_conditions(conditions, &tags_on, &guards_on).await?;
         let (data, _permit) = read_body(&caller, body, key.is_some()).await?;
-        follow_region(&session, context.as_deref()).await?;
+        follow_region(&session, &contexts).await?;
         let (session, _departure) = caller.attend(session);
         let data = WithMetadata(&data, &metadata);
         let stamp = match (key, &shards[..]) {
@@ -82,10 +77,10 @@ pub async fn append(
 /// A caller that gives no context may have read anything, at any node. So its append waits for a
 /// [barrier](sennit::Client::barrier), and follows all that the region has acknowledged or delivered. Call this once the whole
 /// body is in, since the caller may have read while it was sending that.
-pub async fn follow_region(session: &Session, context: Option<&str>) -> Result<(), AppendError> {
-    match context {
-        Some(_) => Ok(()),
-        None => session.client().barrier().await.map(drop),
+pub async fn follow_region(session: &Session, contexts: &[String]) -> Result<(), AppendError> {
+    match contexts {
+        [_, ..] => Ok(()),
+        [] => session.client().barrier().await.map(drop),
     }
 }
 

@@ -13,7 +13,9 @@ use axum::response::Response;
 use futures::future::{AbortHandle, try_join_all};
 use parking_lot::Mutex;
 use sennit::machine::Pace;
-use sennit::{Bookmark, Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
+use sennit::{
+    Bookmark, Client, ClientOptions, Context, Refusal, Session, ShardSet, Topic, TopicError, TopicId,
+};
 use sennit_gateway::{Authorization, Credentials, Departure, Holder, Permit};
 use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
 use tokio::time::timeout;
@@ -27,13 +29,16 @@ use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
 const READER_BYTES: usize = 2 << 20;
 
 /// Each topic in a list takes a lookup, and may stand for 1,024 shards.
-const MAX_TOPICS_NAMED: usize = 256;
+pub const MAX_TOPICS_NAMED: usize = 256;
+
+/// Each may take a round trip to verify.
+const MAX_CONTEXTS: usize = 64;
 
 /// A URL no longer than this is parsed without a permit. The limit on connections bounds those.
 const SHORT_URL_BYTES: usize = 1 << 10;
 
 /// The memory that each byte of a longer one may take. A bookmark's part takes about 900 bytes, for 9 of its text.
-const URL_EXPANSION: usize = 128;
+pub const TEXT_EXPANSION: usize = 128;
 
 /// The memory that a request may take for each shard that it names, beyond those of one topic.
 const SHARD_BYTES: usize = 512;
@@ -123,15 +128,24 @@ impl HttpCaller {
         self.state.readers.try_acquire(&self.holder, 1).ok_or_else(Problem::crowded)
     }
 
-    /// A session for this request alone, which has seen all that the context has. Look names up only after this, since
-    /// their topics may be on their way with the context.
-    pub async fn session(&self, context: Option<&str>) -> Result<Session, Problem> {
-        let context = context.map(str::parse).transpose()?;
-        let session = self.client().await?.session_at(self.pace.clone());
-        if let Some(context) = context {
-            session.follow(&context).await?;
+    /// A session for this request alone, which has seen all that these lists of contexts have. Look names up only after this,
+    /// since their topics may be on their way with a context.
+    pub async fn session(&self, lists: &[String]) -> Result<Session, Problem> {
+        let texts = lists.iter().flat_map(|list| list.split(','));
+        if texts.clone().count() > MAX_CONTEXTS {
+            return Err(Problem::bad_request(format!("a request may have {MAX_CONTEXTS} contexts")));
         }
+        let contexts = texts.map(str::parse).collect::<Result<Vec<Context>, _>>()?;
+        let session = self.client().await?.session_at(self.pace.clone());
+        try_join_all(contexts.iter().map(|context| session.follow(context))).await?;
         Ok(session)
+    }
+
+    /// Looks up a topic that the request names beside its `shards` and `topic`. The SDK checks the grant.
+    pub async fn topic(&self, name: &str) -> Result<Topic, Problem> {
+        let topic = self.client().await?.topic(name).await?;
+        self.topics.lock().insert(topic.id());
+        Ok(topic)
     }
 
     /// Spells out the parameters `shards` and `topic`, if `granted` covers them. The nodes would refuse
@@ -236,7 +250,7 @@ impl<State: Sync> FromRequestParts<State> for HttpCaller {
         let resumed = parts.headers.get("last-event-id").map_or(0, HeaderValue::len);
         let url_bytes = parts.uri.query().map_or(0, str::len) + resumed;
         if url_bytes > SHORT_URL_BYTES {
-            let permit = caller.reserve(url_bytes * URL_EXPANSION).await?;
+            let permit = caller.reserve(url_bytes * TEXT_EXPANSION).await?;
             caller.permits.lock().push(permit);
         }
         Ok(caller)

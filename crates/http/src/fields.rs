@@ -4,7 +4,7 @@
 //! always does. So the node joins them too, before anything reads them, and no meaning can rest on how they were split.
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
-use sennit::{AppendKey, Metadata};
+use sennit::{AppendKey, BatchKey, Metadata};
 
 use crate::problem::Problem;
 
@@ -48,15 +48,26 @@ pub fn parse_metadata(
     Ok(Metadata { key: key.map(String::into_bytes), headers })
 }
 
-pub fn parse_key(field: &HeaderValue) -> Result<AppendKey, Problem> {
+/// `KEY+17` is the key with that number among those that derive from `KEY`.
+pub fn parse_key(field: &HeaderValue) -> Result<BatchKey, Problem> {
     let text = field.to_str().ok().filter(|text| unquote(text).len() <= MAX_KEY_BYTES);
     let text =
         text.ok_or_else(|| Problem::bad_request("an Idempotency-Key is 1 to 1024 ASCII characters"))?;
     // An undated key's name may have commas, so two keys would otherwise pass for a third.
-    if text.split(',').skip(1).any(|item| AppendKey::from_text(unquote(item.trim())).is_ok()) {
+    if text.split(',').skip(1).any(|item| parse_one_key(item.trim()).is_ok()) {
         return Err(Problem::bad_request("a request may have only one Idempotency-Key"));
     }
-    Ok(AppendKey::from_text(unquote(text))?)
+    parse_one_key(text)
+}
+
+fn parse_one_key(text: &str) -> Result<BatchKey, Problem> {
+    let text = unquote(text);
+    let Some((base, number)) = text.split_once('+').filter(|_| text.starts_with("k1-")) else {
+        return Ok(BatchKey::Checked(AppendKey::from_text(text)?));
+    };
+    let number =
+        number.parse().map_err(|_| Problem::bad_request("in KEY+N, N is a whole number below 2^64"))?;
+    Ok(BatchKey::Unique(AppendKey::from_text(base)?.derive(number)))
 }
 
 /// The standard puts a key in quotes. Any other quote is part of the key.

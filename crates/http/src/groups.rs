@@ -15,13 +15,13 @@ use axum::response::IntoResponse;
 use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, try_join_all};
 use ring::digest::{SHA256, digest};
-use sennit::json::EntryJson;
+use sennit::json::{EntryJson, TermsInput};
 use sennit::{
     GroupError, GroupMove, GroupOptions, GroupStatus, MAX_GROUP_TOPICS, Member, Metadata, Session, Start,
     WithMetadata,
 };
 use sennit_gateway::{Fingerprint, Holder, Permit};
-use sennit_wire::{Ranges, union};
+use sennit_wire::{KeysDigest, Ranges, union};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -33,6 +33,7 @@ use crate::fields::parse_metadata;
 use crate::problem::Problem;
 use crate::read;
 use crate::repeated::Repeated;
+use crate::terms::{Target, parse_keys};
 use crate::timeouts::{GROUP_IDLE_CHECK_INTERVAL, GROUP_READ_TIMEOUT};
 
 /// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
@@ -109,6 +110,7 @@ struct Committed {
 #[derive(PartialEq)]
 struct ResultSummary {
     shards: Ranges,
+    keys: KeysDigest,
     metadata: Metadata,
     sha256: Vec<u8>,
 }
@@ -156,8 +158,6 @@ pub struct CommitRequest {
     batch: u64,
     shards: Option<String>,
     topic: Option<String>,
-    key: Option<String>,
-    context: Option<String>,
     #[serde(flatten)]
     repeated: Repeated,
 }
@@ -241,7 +241,7 @@ pub async fn join(
     let _permit = caller.state.readers.try_acquire(&holder, 1).ok_or_else(Problem::crowded)?;
     let mut evicted = Abortable::new(pending::<()>(), eviction);
     let join = async {
-        let session = caller.session(parameters.context.as_deref()).await?;
+        let session = caller.session(parameters.context.as_slice()).await?;
         let names = Vec::from_iter(parameters.topic.split(','));
         if names.len() > MAX_GROUP_TOPICS {
             return Err(GroupError::BadTopics.into());
@@ -321,16 +321,22 @@ pub async fn commit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
-    let Query(CommitRequest { batch, shards, topic, key, context, repeated }) = parameters?;
+    let Query(CommitRequest { batch, shards, topic, repeated }) = parameters?;
     // A member that is missing is reported only after any mistake in the request.
     let in_use = find(&caller, name);
-    let [entry_headers] = repeated.sort(["header"], "batch, shards, topic, key, context")?;
+    let [keys, keys_on, entry_headers, contexts] =
+        repeated.sort(["key", "key_on", "header", "context"], "batch, shards, topic")?;
+    let (key, keys) = parse_keys(keys, &keys_on)?;
     let metadata = parse_metadata(key, &entry_headers, &headers)?;
     // Any wait for the context is over before the member is locked.
-    let seen = caller.session(context.as_deref()).await?.context();
+    let seen = caller.session(&contexts).await?.context();
     let shards = match (shards, topic) {
-        (None, None) => None,
-        (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization().grants.append).await?),
+        (None, None) if keys.is_empty() => None,
+        (shards, topic) => {
+            let sets = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
+            let terms = TermsInput { keys, ..TermsInput::default() };
+            Some(Target::new(&caller, sets).resolve(metadata.key.as_deref(), terms).await?.shards)
+        }
     };
     // A caller that has stopped sending may be dead, so only bytes that arrive keep its member from counting as idle.
     let slot = in_use.map(|in_use| Arc::downgrade(&in_use.0));
@@ -347,6 +353,7 @@ pub async fn commit(
     let entry = WithMetadata(&data, &metadata);
     let result = shards.as_ref().map(|sets| ResultSummary {
         shards: union(sets.iter().map(|set| set.range())),
+        keys: KeysDigest::of(sets),
         metadata: metadata.clone(),
         sha256: digest(&SHA256, &data).as_ref().into(),
     });
@@ -368,7 +375,7 @@ pub async fn commit(
     hosted.session.follow(&seen).await?;
     let outcome = match shards {
         Some(shards) => {
-            append::follow_region(&hosted.session, context.as_deref()).await.map_err(GroupError::Append)?;
+            append::follow_region(&hosted.session, &contexts).await.map_err(GroupError::Append)?;
             hosted.member.commit_with(shards, entry).await.map(|stamp| json!({ "stamp": stamp.to_string() }))
         }
         None => hosted.member.commit().await.map(|()| json!({})),
@@ -377,6 +384,14 @@ pub async fn commit(
     answer["context"] = hosted.session.context().to_string().into();
     hosted.committed = Some(Committed { result, answer: answer.clone() });
     Ok(Json(answer))
+}
+
+/// Keeps the member from counting as idle, while its caller works on a batch.
+pub async fn heartbeat(
+    caller: HttpCaller,
+    name: GroupPath<(String, String)>,
+) -> Result<Json<Value>, Problem> {
+    find(&caller, name).map(|_| Json(json!({})))
 }
 
 pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Result<Json<Value>, Problem> {

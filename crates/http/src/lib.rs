@@ -4,6 +4,7 @@
 
 mod append;
 mod batch;
+mod binary;
 mod caller;
 mod connection;
 mod console;
@@ -16,8 +17,10 @@ mod host;
 mod isolation;
 mod problem;
 mod read;
+mod region;
 mod repeated;
 mod snapshots;
+mod terms;
 mod timeouts;
 mod topics;
 
@@ -135,6 +138,8 @@ fn routes() -> Router<Arc<HttpState>> {
         .route("/v1/append", post(append::append))
         .route("/v1/append/batch", post(batch::append))
         .route("/v1/keys", post(append::new_key))
+        .route("/v1/nodes", get(region::nodes))
+        .route("/v1/contexts/join", get(region::join_contexts))
         .route("/v1/read", get(read::read))
         .route("/v1/follow", get(read::follow))
         .route("/v1/topics", get(topics::list))
@@ -151,6 +156,7 @@ fn routes() -> Router<Arc<HttpState>> {
         .route("/v1/groups/{name}/members/{member}", delete(groups::leave))
         .route("/v1/groups/{name}/members/{member}/read", post(groups::read))
         .route("/v1/groups/{name}/members/{member}/commit", post(groups::commit))
+        .route("/v1/groups/{name}/members/{member}/heartbeat", post(groups::heartbeat))
         .route("/v1/snapshots", get(snapshots::list))
         .route("/v1/snapshots/{name}", get(snapshots::describe).put(snapshots::save))
         .route("/v1/snapshots/{name}/data", get(snapshots::load))

@@ -9,13 +9,16 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use sennit::{
     AppendError, BatchError, ConnectError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal,
-    Refused, TopicError, TrimError, Unknown,
+    Refused, Stamp, TopicError, TrimError, Unknown, Unsent,
 };
 use sennit_wire::Malformed;
 use serde::Serialize;
 
 /// A parser's message may quote all of its input, and no permit counts an error that waits to be sent.
 const MAX_MESSAGE_BYTES: usize = 4 << 10;
+
+/// As many as a batch may have entries with conditions.
+const MAX_LISTED_ERRORS: usize = 2000;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Problem {
@@ -28,11 +31,29 @@ pub struct Problem {
     /// The stamp of the entry that a guard failed on.
     #[serde(skip_serializing_if = "Option::is_none")]
     conflict: Option<String>,
-    /// For each entry of a batch, its stamp if it was acknowledged.
+    /// Present if this request has a key and appended nothing, whatever an earlier one did.
     #[serde(skip_serializing_if = "Option::is_none")]
-    stamps: Option<Box<[Option<String>]>>,
+    attempt: Option<ProblemOutcome>,
+    #[serde(flatten)]
+    batch: Option<Box<BatchDetails>>,
     /// Whether it is both safe and useful to send the same request again.
     retryable: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+struct BatchDetails {
+    /// The index of the entry that the problem is about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    entry: Option<usize>,
+    /// For each entry, its stamp if it was acknowledged.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stamps: Vec<Option<String>>,
+    /// Those of the first entries that have no stamp.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    errors: Vec<Problem>,
+    /// Present if any entry has a stamp.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    context: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -54,7 +75,7 @@ impl Problem {
                 (message.floor_char_boundary(half), message.ceil_char_boundary(message.len() - half));
             message = format!("{} … {}", &message[..head], &message[tail..]);
         }
-        Self { status, error, message, outcome: None, conflict: None, stamps: None, retryable }
+        Self { status, error, message, outcome: None, conflict: None, attempt: None, batch: None, retryable }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -90,14 +111,59 @@ impl Problem {
         Self { outcome: Some(ProblemOutcome::Unknown), retryable: false, ..self }
     }
 
-    pub fn of_batch(BatchError { index, cause, stamps }: BatchError, is_keyed: bool) -> Self {
-        let problem = if is_keyed { Self::from(KeyedError::of_attempt(cause)) } else { cause.into() };
-        let is_partial = !is_keyed && stamps.iter().any(Option::is_some);
-        Self {
-            message: format!("entry {}: {}", index + 1, problem.message),
-            stamps: Some(stamps.iter().map(|stamp| stamp.map(|it| it.to_string())).collect()),
-            ..if is_partial { problem.of_unknown_outcome() } else { problem }
+    fn of_attempt(cause: AppendError, is_keyed: bool) -> Self {
+        if is_keyed { KeyedError::of_attempt(cause).into() } else { cause.into() }
+    }
+
+    /// Blames one entry of a batch, unless the cause may pass.
+    pub fn of_entry(mut self, index: usize) -> Self {
+        if !self.retryable {
+            self.message = format!("entry {}: {}", index + 1, self.message);
+            self.batch.get_or_insert_default().entry = Some(index);
         }
+        self
+    }
+
+    pub fn of_unsent(Unsent { index, cause }: Unsent, entries: usize, is_keyed: bool) -> Self {
+        let mut problem = index.into_iter().fold(Self::of_attempt(cause, is_keyed), Self::of_entry);
+        problem.batch.get_or_insert_default().stamps = vec![None; entries];
+        problem
+    }
+
+    /// For a batch whose entries were sent, and not all acknowledged.
+    pub fn of_batch(
+        BatchError { index, cause, stamps }: BatchError,
+        outcomes: &[Result<Stamp, AppendError>],
+        context: String,
+        is_keyed: bool,
+    ) -> Self {
+        let explain = |cause| Self::of_attempt(cause, is_keyed).of_append(is_keyed);
+        let failures = || outcomes.iter().enumerate().filter_map(|(index, it)| Some((index, it.err()?)));
+        // A guard's failure is an entry's own, whereas the others come in thousands that are alike.
+        let (own, common) = failures().partition::<Vec<_>, _>(|(_, cause)| cause.conflict().is_some());
+        let mut listed = Vec::from_iter(own.iter().chain(&common).take(MAX_LISTED_ERRORS));
+        listed.sort_unstable_by_key(|(index, _)| *index);
+        let list = |&&(index, cause)| Self {
+            batch: Some(Box::new(BatchDetails { entry: Some(index), ..BatchDetails::default() })),
+            ..explain(cause)
+        };
+        let is_partial = stamps.iter().any(Option::is_some);
+        let mut problem = explain(cause);
+        problem.message = format!("entry {}: {}", index + 1, problem.message);
+        problem.attempt = problem.attempt.filter(|_| !is_partial);
+        if is_keyed {
+            let may_pass = |(_, cause)| KeyedError::of_attempt(cause).is_retryable();
+            problem.retryable |= problem.error != "key_reused" && failures().any(may_pass);
+        } else if is_partial {
+            problem = problem.of_unknown_outcome();
+        }
+        problem.batch = Some(Box::new(BatchDetails {
+            entry: None,
+            stamps: stamps.iter().map(|stamp| stamp.map(|it| it.to_string())).collect(),
+            errors: listed.iter().map(list).collect(),
+            context: is_partial.then_some(context),
+        }));
+        problem
     }
 
     /// What to answer instead, if the request may have gone by a name's earlier topic. None if that changes nothing, or
@@ -111,7 +177,7 @@ impl Problem {
             _ if !may_be_stale => None,
             None => Some(problem),
             Some(ProblemOutcome::Unknown) if !is_keyed => None,
-            Some(_) => Some(problem.of_append(is_keyed)),
+            Some(_) => Some(Self { attempt: self.attempt, ..problem.of_append(is_keyed) }),
         }
     }
 
@@ -128,7 +194,9 @@ impl Problem {
             status => (status, ProblemOutcome::Refused),
         };
         let retryable = self.retryable && (is_keyed || matches!(outcome, ProblemOutcome::Refused));
-        Self { status, outcome: Some(outcome), retryable, ..self }
+        let is_in_doubt = matches!(self.status, StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE);
+        let attempt = (is_keyed && !is_in_doubt).then_some(ProblemOutcome::Refused);
+        Self { status, outcome: Some(outcome), attempt, retryable, ..self }
     }
 }
 
@@ -163,7 +231,7 @@ impl From<Refusal> for Problem {
             Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
             Refusal::TooManyForGroup => (StatusCode::CONFLICT, "too_many_for_group"),
             Refusal::TooManyTopics => (StatusCode::CONFLICT, "too_many_topics"),
-            Refusal::BatchedWithDeleted => return Self::unavailable(refusal),
+            Refusal::BatchedWithDeleted | Refusal::Resized(_) => return Self::unavailable(refusal),
             Refusal::TooManyKeys => (StatusCode::TOO_MANY_REQUESTS, "too_many_keys"),
             Refusal::Conflict(_) => (StatusCode::CONFLICT, "conflict"),
             Refusal::StaleGuard(_) => (StatusCode::CONFLICT, "stale_guard"),

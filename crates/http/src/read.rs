@@ -180,7 +180,7 @@ impl Reading {
             (None, Some(start), None) => start.parse()?,
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
-        let session = caller.session(parameters.context.as_deref()).await?;
+        let session = caller.session(parameters.context.as_slice()).await?;
         let bookmark = if let Start::Bookmark(bookmark) = &start { Some(bookmark) } else { None };
         let granted = &caller.authorization().grants.read;
         let resolve =

@@ -24,6 +24,13 @@ impl Repeated {
     }
 }
 
+/// For a field beside a flattened one, which is given only text.
+pub fn parse_flag(name: &str, value: Option<String>) -> Result<bool, Problem> {
+    let parse =
+        |text: String| text.parse().map_err(|_| Problem::bad_request(format!("{name} is true or false")));
+    value.map_or(Ok(false), parse)
+}
+
 impl<'de> Deserialize<'de> for Repeated {
     fn deserialize<D: Deserializer<'de>>(parameters: D) -> Result<Self, D::Error> {
         parameters.deserialize_map(Self(Vec::new()))

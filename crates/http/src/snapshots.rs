@@ -113,7 +113,7 @@ async fn open(
 ) -> Result<(String, Session, Permit), Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
     let permit = caller.reader_permit()?;
-    Ok((name, caller.session(context.as_deref()).await?, permit))
+    Ok((name, caller.session(context.as_slice()).await?, permit))
 }
 
 fn found<T>(name: &str, snapshot: Option<T>) -> Result<T, Problem> {

@@ -30,6 +30,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "door", share: 1, run: attack_door },
     Target { name: "http", share: 1, run: attack_http },
     Target { name: "query", share: 1, run: attack_queries },
+    Target { name: "batch", share: 1, run: attack_batches },
 ];
 
 const INPUTS_PER_CASE: usize = 400;
@@ -155,6 +156,10 @@ fn attack_queries(_: &Samples, random: &mut Rng, tally: &mut Tally) {
         format!(
             "POST /v1/append?topic=orders&key=17&tag=1&guard=2&unless_changed={bookmark}&context={context}"
         ),
+        format!(
+            "POST /v1/append?topic=orders&key=1&key=2&key_on=orders:3&tag_keys=true&unless_changed={bookmark}"
+        ),
+        format!("GET /v1/contexts/join?context={context}&context={context}"),
         format!("GET /v1/read?topic=orders&limit=5&bookmark={bookmark}"),
         format!("GET /v1/read?shards=0-3,orders/1-2&start={stamp}"),
         "GET /v1/read?shards=0&start=9s+1000ms+ago".into(),
@@ -185,6 +190,39 @@ fn attack_queries(_: &Samples, random: &mut Rng, tally: &mut Tally) {
         let mut status = *b"HTTP/1.1 ???";
         stream.read_exact(&mut status).ok();
         tally.count(status.ends_with(b"200"));
+    }
+    victim.assert_unharmed();
+}
+
+/// Mutants of a batch's body, as JSON and in the binary form. Each must be answered, and none may be the node's fault.
+fn attack_batches(_: &Samples, random: &mut Rng, tally: &mut Tally) {
+    let victim = Victim::start();
+    victim.ask("PUT /v1/topics/orders?shards=4", "", "");
+    let page = victim.ask("GET /v1/read?topic=orders", "", "");
+    let bookmark = field(&page, "bookmark");
+    let json = format!(
+        r#"[{{"key":"1","headers":{{"a":"b"}},"data":"x"}},{{"key":"1","keys":["2",{{"topic":"orders","key":"3"}}],
+            "tag_keys":true,"tags":["1"],"guards":["2"],"unless_changed":"{bookmark}","data_base64":"/w=="}}]"#
+    );
+    let plain = [(3, "1"), (4, "a"), (5, "b"), (6, "12345678"), (1, "x")];
+    let guarded =
+        [(3, "1"), (7, "2"), (8, "orders"), (7, "3"), (9, ""), (10, "1"), (11, "2"), (12, bookmark), (2, "")];
+    let encode = |(kind, text): (u8, &str)| {
+        [&[kind][..], &(text.len() as u32).to_be_bytes(), text.as_bytes()].concat()
+    };
+    let binary = Vec::from_iter(plain.into_iter().chain(guarded).flat_map(encode));
+    for _ in 0..INPUTS_PER_CASE {
+        let (kind, body) = match random.bool() {
+            true => ("json", mutate::text(json.as_bytes(), json.as_bytes(), random)),
+            false => ("vnd.sennit.fields", mutate::raw(&binary, &binary, random)),
+        };
+        let kind = format!("Content-Type: application/{kind}\r\n");
+        let request = victim.request("POST /v1/append/batch?topic=orders", &kind, &" ".repeat(body.len()));
+        let mut stream = victim.call(victim.http_address());
+        stream.write_all(&[&request.as_bytes()[..request.len() - body.len()], &body].concat()).ok();
+        let answer = until_closed(stream);
+        assert!(answer.starts_with(b"HTTP/1.1 ") && !answer.starts_with(b"HTTP/1.1 500"), "{body:?}");
+        tally.count(answer.starts_with(b"HTTP/1.1 200"));
     }
     victim.assert_unharmed();
 }

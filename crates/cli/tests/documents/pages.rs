@@ -71,12 +71,15 @@ fn the_http_snippets_work_from_curl() {
     assert_eq!(printed.matches(r#""data": "move 20 from 17 to 42""#).count(), 2, "once in each read");
 
     // The last command follows the log for ever, so it is stopped at its first event.
-    let [full, batch] = snippets("docs/HTTP.md", "sh");
+    let [full, transfer, batch] = snippets("docs/HTTP.md", "sh");
     let (finite, follow) = full.trim_end().rsplit_once('\n').unwrap();
     let printed = terminal.run(&format!("{finite}\n{batch}\ngrep -m1 event: <({follow}\n)"));
     for expected in [r#""data":"open account 17""#, r#""shards":[3,7]"#, r#"{"stamps":[""#, "event: start"] {
         assert!(printed.contains(expected), "{expected}");
     }
+    let (address, again) = (full.lines().next().unwrap(), transfer.lines().last().unwrap());
+    let printed = terminal.run(&format!("{address}\n{transfer}\n{again}"));
+    assert!(printed.contains(r#""stamp":"#) && printed.contains(r#""error":"conflict""#), "{printed}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Libraries over appends and reads: consumer groups, snapshots and state machines.
 
-mod batch;
+pub(crate) mod batch;
 pub(crate) mod group;
 pub mod kafka_groups;
 mod salvage;

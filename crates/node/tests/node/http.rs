@@ -61,7 +61,7 @@ pub async fn success(request: RequestBuilder) -> Value {
     body
 }
 
-fn text(value: &Value) -> &str {
+pub fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }
 
@@ -592,6 +592,7 @@ async fn every_path_that_is_described_is_served() {
                 "/v1/trim" => format!("{path}?shards=0&before={}", text(&page["bookmark"])),
                 "/v1/bookmarks/split" => format!("{path}?shards=0&bookmark={}", text(&page["bookmark"])),
                 "/v1/bookmarks/join" => format!("{path}?bookmarks={}", text(&page["bookmark"])),
+                "/v1/contexts/join" => format!("{path}?context={}", text(&page["context"])),
                 _ => format!("{path}?shards=0"),
             };
             let request = port.request(method.to_uppercase().parse().unwrap(), &target);

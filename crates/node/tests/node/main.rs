@@ -12,6 +12,7 @@ mod fixture;
 mod groups;
 mod http;
 mod http_fields;
+mod http_keys;
 mod links;
 mod moved_nodes;
 mod offsets;

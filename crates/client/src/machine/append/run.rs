@@ -19,7 +19,7 @@ use crate::machine::Topic;
 use crate::machine::{ClientCore, SessionState};
 use crate::metadata::split_payload;
 use crate::rich_entry::Decoded;
-use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry};
+use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry, Refused};
 
 /// The room that a run takes beyond its entries.
 const RUN_OVERHEAD_BYTES: usize = 256;
@@ -340,6 +340,12 @@ impl ClientCore {
             (entries, encoded.len()),
             Redo::Part(placed_by, added_lanes),
         )
+    }
+
+    /// The stamp that the key's client had seen when it made it. Zero if it is undated.
+    pub(crate) fn date_of(&self, key: &AppendKey) -> Result<Stamp, Refused> {
+        let key = key.for_client(self.view.origin, self.appends.token)?;
+        Ok(if key.is_undated { Stamp::ZERO } else { key.since })
     }
 
     /// Binds a key to the digest of a whole batch, in the key's own lane. With `unless_repeat` it binds nothing new.
