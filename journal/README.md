@@ -161,6 +161,7 @@ Older entries use earlier words:
 | 737 | [A lone entry is not held behind one batch](737-lone-entries-are-not-held.md) | In use |
 | 721 | [A receipt stands for a ping](721-a-receipt-stands-for-a-ping.md) | In use |
 | 722 | [Clients move between threads by load](722-clients-move-by-load.md) | In use |
+| 780 | [Quotas](780-quotas.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
 
 ## Reading

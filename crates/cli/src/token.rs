@@ -37,7 +37,18 @@ pub enum Token {
         #[arg(long)]
         old: bool,
     },
-    /// Show each token's name and grants
+    /// Limit the bytes a second that a token may send or read through each node. Its clients are slowed, and not failed
+    #[command(group = clap::ArgGroup::new("rates").required(true).multiple(true))]
+    Quota {
+        name: String,
+        /// For its appends, as in 10MB, 512KiB or unlimited
+        #[arg(long, value_name = "RATE", group = "rates")]
+        append: Option<Rate>,
+        /// For its reads
+        #[arg(long, value_name = "RATE", group = "rates")]
+        read: Option<Rate>,
+    },
+    /// Show each token's name, grants and quotas
     List,
 }
 
@@ -50,6 +61,22 @@ impl std::str::FromStr for Granted {
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
         Ok(Self(text.parse()?, text.into()))
+    }
+}
+
+/// In bytes a second. None is no limit.
+#[derive(Clone, Copy)]
+pub struct Rate(Option<u64>);
+
+impl std::str::FromStr for Rate {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        match text.strip_suffix("/s").unwrap_or(text).parse::<bytesize::ByteSize>() {
+            _ if text == "unlimited" => Ok(Self(None)),
+            Ok(size) => Ok(Self(Some(size.as_u64()))),
+            Err(_) => Err(Malformed("a rate is bytes a second, as in 10MB or 512KiB, or unlimited")),
+        }
     }
 }
 
@@ -92,12 +119,23 @@ impl Token {
             }
             Self::Revoke { name, old: true } => TokensFile::revoke_old(&path, &name)?,
             Self::Revoke { name, old: false } => TokensFile::revoke(&path, &name)?,
+            Self::Quota { name, append, read } => {
+                let quotas = TokensFile::change_quotas(&path, &name, |quotas| {
+                    quotas.append_bytes_per_s = append.map_or(quotas.append_bytes_per_s, |it| it.0);
+                    quotas.read_bytes_per_s = read.map_or(quotas.read_bytes_per_s, |it| it.0);
+                })?;
+                println!("{name}\t{quotas}");
+            }
             Self::List => {
                 for token in TokensFile::read(&path)?.tokens {
-                    match token.old_sha256.len() {
-                        0 => println!("{}\t{}", token.name, token.note),
-                        old => println!("{}\t{}\told secrets that still work: {old}", token.name, token.note),
-                    }
+                    let old = token.old_sha256.len();
+                    let columns = [
+                        Some(token.name),
+                        Some(token.note),
+                        (!token.quota.is_empty()).then(|| token.quota.to_string()),
+                        (old > 0).then(|| format!("old secrets that still work: {old}")),
+                    ];
+                    println!("{}", Vec::from_iter(columns.into_iter().flatten()).join("\t"));
                 }
                 return Ok(());
             }

@@ -18,6 +18,7 @@ pub struct ClientOptions {
     region: Option<String>,
     token: Option<String>,
     pub(crate) connector: Option<TlsConnector>,
+    pub(crate) is_gateway: bool,
     pub(crate) dial: BTreeMap<String, String>,
     pub(crate) connect_timeout: Duration,
     /// How long to go on dialling nodes whose hosts say that nothing is listening.
@@ -41,6 +42,7 @@ impl ClientOptions {
             url,
             token: None,
             connector: None,
+            is_gateway: false,
             dial: BTreeMap::new(),
             connect_timeout: Duration::from_secs(5),
             refused_timeout: Duration::from_millis(200),
@@ -112,6 +114,12 @@ impl ClientOptions {
     #[doc(hidden)]
     pub fn connector(self, connector: Option<TlsConnector>) -> Self {
         Self { connector, ..self }
+    }
+
+    /// For a node's own client, which acts for callers that the node has held to their quotas.
+    #[doc(hidden)]
+    pub fn for_gateway(self) -> Self {
+        Self { is_gateway: true, ..self }
     }
 
     pub fn token(self, token: impl Into<String>) -> Self {

@@ -44,7 +44,7 @@ impl Clients {
                 rejection: Rejection::Crowded,
             });
         }
-        let connect = || Client::connect((self.adjust)(caller.add_to(self.host.client_options())));
+        let connect = || Client::connect((self.adjust)(caller.add_to(self.host.gateway_client_options())));
         cell.get_or_try_init(connect).await.cloned()
     }
 

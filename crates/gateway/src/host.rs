@@ -6,6 +6,7 @@ use sennit::ClientOptions;
 use sennit_wire::{Cluster, Grants, NodeInfo, Origin, Principal};
 use tokio_rustls::TlsAcceptor;
 
+use crate::meter::Meter;
 use crate::pool::Pool;
 
 pub use sennit_wire::KAFKA_GROUPS_TOPIC;
@@ -33,6 +34,9 @@ pub trait Host: Send + Sync {
     /// For a client of this node's region, which reaches other nodes as this one does.
     fn client_options(&self) -> ClientOptions;
 
+    /// The same, for a client whose callers the gateway [meters](Meter). The nodes do not count their bytes again.
+    fn gateway_client_options(&self) -> ClientOptions;
+
     /// The same, for a client that shows the node's certificate instead of a token. That grants only [`KAFKA_GROUPS_TOPIC`].
     fn own_client_options(&self) -> ClientOptions;
 
@@ -49,6 +53,7 @@ pub struct Authorization {
     /// All zeros for a client of a node that asks for no tokens.
     pub fingerprint: Fingerprint,
     pub grants: Grants,
+    pub meter: Meter,
 }
 
 impl Authorization {

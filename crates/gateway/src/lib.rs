@@ -10,6 +10,7 @@
 //! | Connections, with a bound on those that have yet to authenticate | [`accept`] |
 //! | Bounds on what callers hold, shared fairly among tokens | [`Pool`] |
 //! | Its thread's time, shared likewise | [`take_turns`] |
+//! | Each token's quotas | [`Meter`] |
 //! | To know which requests may have been given up | [`Stalls`] |
 //! | To withdraw the appends of a caller that has gone | [`Departure`] |
 //! | An SDK client for each token | [`Clients`] |
@@ -19,6 +20,7 @@ mod departure;
 mod descriptors;
 mod handshakes;
 mod host;
+mod meter;
 mod pool;
 mod stalls;
 mod turns;
@@ -28,6 +30,7 @@ pub use departure::Departure;
 pub use descriptors::{file_limit, has_files_to_spare};
 pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host, KAFKA_GROUPS_TOPIC};
+pub use meter::{Meter, Passage, Traffic};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
 pub use sennit::machine::CALLERS_PATIENCE;
 pub use sennit_transport::Socket;

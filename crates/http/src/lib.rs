@@ -16,6 +16,7 @@ mod health;
 mod host;
 mod isolation;
 mod problem;
+mod quota;
 mod read;
 mod region;
 mod repeated;
@@ -52,6 +53,7 @@ use self::health::HealthCache;
 pub use self::host::{HttpHost, Survey};
 use self::isolation::isolate;
 use self::problem::Problem;
+use self::quota::Metering;
 use crate::timeouts::{
     HTTP_CALLER_TIMEOUT, HTTP_HANDLER_DEADLINE, HTTP_REVOCATION_INTERVAL, TOKEN_CHECK_INTERVAL,
 };
@@ -222,8 +224,11 @@ async fn serve_connection(
         request.extensions_mut().insert(caller.clone());
         let (is_safe, is_keyed) =
             (request.method().is_safe(), request.headers().contains_key("idempotency-key"));
+        let meter = caller.as_ref().map(|it| it.authorization().meter.clone()).unwrap_or_default();
+        let (metering, request) = Metering::begin(meter, request);
         let handler = router.call(request);
         async move {
+            metering.admit().await;
             let handler = async {
                 let Ok(response) = handler.await;
                 let Ok(caller) = &caller else { return Ok(response) };
@@ -242,7 +247,7 @@ async fn serve_connection(
             if is_stranger {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(response)
+            Ok::<_, Infallible>(metering.pace(response))
         }
     });
     // A response that its caller does not take is never polled, and so cannot itself notice a revocation.

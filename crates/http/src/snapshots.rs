@@ -60,6 +60,7 @@ pub async fn save(
     while let Some(piece) =
         timeout(HTTP_CALLER_TIMEOUT, body.next()).await.map_err(|_| Problem::slow_body())?
     {
+        caller.authorization().meter.admit(sennit_gateway::Traffic::Appends, 0).await;
         writer.write(&piece.map_err(Problem::short_body)?).await?;
     }
     Ok(answer(&session, &writer.finish().await?))

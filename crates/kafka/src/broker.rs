@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit::{Client, ClientOptions, ConnectError};
-use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
+use sennit_gateway::{Clients, Credentials, Holder, Host, Meter, Pool, file_limit};
 
 use crate::contact::Contact;
 use crate::group::Coordinators;
@@ -104,6 +104,10 @@ impl Caller {
     /// False once its token has been revoked.
     pub fn is_in_force(&self) -> bool {
         self.broker.host.is_valid(&self.credentials.authorization.fingerprint)
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.credentials.authorization.meter
     }
 
     pub async fn client(&self) -> Result<Client, ConnectError> {

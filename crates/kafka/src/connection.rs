@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::FutureExt;
 use futures::future::{Abortable, Pending, abortable, pending, ready, try_join3};
 use kafka_protocol::messages::ApiKey;
-use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls};
+use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls, Traffic};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -27,6 +27,7 @@ use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Prefix};
 use crate::in_flight::{InFlight, Streak};
 use crate::presence::Presence;
+use crate::quota::{self, MAX_THROTTLED_REQUESTS};
 use crate::sasl;
 use crate::unacknowledged::Unacknowledged;
 
@@ -207,7 +208,9 @@ async fn receive(
 ) -> Result<Move> {
     let mut counted_in = None;
     loop {
-        let surcharge_bytes = await_room(&arrived, || caller.presence.has_just_stalled()).await;
+        let most =
+            if caller.meter().is_throttled(Traffic::Appends) { MAX_THROTTLED_REQUESTS } else { MAX_WAITING };
+        let surcharge_bytes = await_room(&arrived, most, || caller.presence.has_just_stalled()).await;
         let place = arrived.reserve().await?;
         let (may_move, listening_since) = (first.is_none(), Instant::now());
         let prefix = match first.take() {
@@ -227,6 +230,7 @@ async fn receive(
         let request =
             timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
         in_flight.record_request();
+        caller.meter().count_requests(1);
         let request = request.charged_to(Budget::new(&caller.broker.expanded_bytes, &caller.holder));
         place.send(Received {
             arrival: api::arrive(caller, request, in_flight.is_at_limit()).await?,
@@ -238,8 +242,8 @@ async fn receive(
 }
 
 /// Waits until another request may be read, and returns what it is charged beyond its size.
-async fn await_room<T>(arrived: &mpsc::Sender<T>, has_just_stalled: impl Fn() -> bool) -> usize {
-    let spare = MAX_WAITING_AFTER_STALL - MAX_WAITING;
+async fn await_room<T>(arrived: &mpsc::Sender<T>, most: usize, has_just_stalled: impl Fn() -> bool) -> usize {
+    let spare = MAX_WAITING_AFTER_STALL - most;
     while arrived.capacity() <= spare && !arrived.is_closed() {
         if has_just_stalled() {
             return WAITING_REQUEST_BYTES;
@@ -265,9 +269,15 @@ async fn begin_requests(
             return Ok(());
         }
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
-            Ok(Some(Received { arrival, at, after_silence, permit })) => {
-                if matches!(arrival, Arrival::Other(_)) {
-                    drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?);
+            Ok(Some(Received { mut arrival, at, after_silence, permit })) => {
+                match &mut arrival {
+                    Arrival::Produce { request, .. } => {
+                        let debt = caller.meter().admit(Traffic::Appends, request.body_bytes()).await;
+                        request.throttle_time_ms = quota::in_ms(debt);
+                    }
+                    Arrival::Other(_) => {
+                        drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?)
+                    }
                 }
                 ensure!(caller.is_in_force(), "its token was revoked");
                 caller.presence.begin_request(at, after_silence);
@@ -345,10 +355,10 @@ mod tests {
     async fn a_full_connection_reads_on_only_after_a_stall() {
         let (arrived, _waiting) = mpsc::channel(MAX_WAITING_AFTER_STALL);
         for _ in 0..MAX_WAITING {
-            assert_eq!(await_room(&arrived, || false).await, 0);
+            assert_eq!(await_room(&arrived, MAX_WAITING, || false).await, 0);
             arrived.try_send(()).unwrap();
         }
-        assert_eq!(await_room(&arrived, || false).now_or_never(), None);
-        assert_eq!(await_room(&arrived, || true).now_or_never(), Some(WAITING_REQUEST_BYTES));
+        assert_eq!(await_room(&arrived, MAX_WAITING, || false).now_or_never(), None);
+        assert_eq!(await_room(&arrived, MAX_WAITING, || true).now_or_never(), Some(WAITING_REQUEST_BYTES));
     }
 }

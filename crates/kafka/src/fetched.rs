@@ -25,6 +25,7 @@ pub struct Fetched {
 pub fn encode(
     version: i16,
     correlation_id: i32,
+    throttle_time_ms: i32,
     topics: &[FetchTopic],
     fetched: Vec<Fetched>,
 ) -> Result<Vec<Bytes>> {
@@ -37,7 +38,7 @@ pub fn encode(
     let out = &mut BytesMut::with_capacity(64 * (1 + fetched.len()));
     out.put_i32(correlation_id);
     put_no_tags(out);
-    out.put_i32(0);
+    out.put_i32(throttle_time_ms);
     if version >= 7 {
         out.put_i16(0);
         out.put_i32(0);
@@ -108,12 +109,12 @@ mod tests {
                 .with_records(Some(it.batches.concat().into()))
         });
         let topic = FetchableTopicResponse::default().with_topic(name).with_partitions(partitions.collect());
-        let response = FetchResponse::default().with_responses(vec![topic; 2]);
+        let response = FetchResponse::default().with_throttle_time_ms(7).with_responses(vec![topic; 2]);
         for version in 4..=12 {
             let (header, mut expected) = (ResponseHeader::default().with_correlation_id(9), BytesMut::new());
             header.encode(&mut expected, FetchResponse::header_version(version)).unwrap();
             response.encode(&mut expected, version).unwrap();
-            let pieces = encode(version, 9, &topics, [fetched.clone(), fetched.clone()].concat()).unwrap();
+            let pieces = encode(version, 9, 7, &topics, [fetched.clone(), fetched.clone()].concat()).unwrap();
             assert_eq!(pieces.concat(), [&(expected.len() as i32).to_be_bytes(), &expected[..]].concat());
         }
     }

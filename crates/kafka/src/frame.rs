@@ -75,7 +75,14 @@ impl Prefix {
             body.rest = upgrade_offset_commit(&body.rest).context("an OffsetCommit request is malformed")?;
             header.request_api_version = 2;
         }
-        Ok(Request { key: self.key, header, body: body.rest, budget: None, decoded: Mutex::default() })
+        Ok(Request {
+            key: self.key,
+            header,
+            throttle_time_ms: 0,
+            body: body.rest,
+            budget: None,
+            decoded: Mutex::default(),
+        })
     }
 }
 
@@ -83,6 +90,8 @@ impl Prefix {
 pub struct Request {
     pub key: ApiKey,
     pub header: RequestHeader,
+    /// For how long its token is over its quota, now that this has been counted.
+    pub throttle_time_ms: i32,
     body: Bytes,
     /// None before its caller has authenticated, when requests are few and small.
     budget: Option<Budget>,
@@ -93,6 +102,10 @@ pub struct Request {
 impl Request {
     pub fn version(&self) -> i16 {
         self.header.request_api_version
+    }
+
+    pub fn body_bytes(&self) -> usize {
+        self.body.len()
     }
 
     pub fn charged_to(self, budget: Budget) -> Self {

@@ -9,6 +9,7 @@
 //! | `failure` | Which of Kafka's codes stands for an error? |
 //! | `bounds` | How much memory may a request cost? |
 //! | `presence` | Is its caller still waiting? |
+//! | `quota` | Must it wait for its token's quota? |
 //! | `compression`, `batch` | How are records encoded? |
 //! | `producer_ids` | How does an idempotent producer get its id? |
 //! | `contact` | Is this broker in touch with its region? |
@@ -57,6 +58,7 @@ mod partition;
 mod presence;
 mod produce;
 mod producer_ids;
+mod quota;
 mod read_ahead;
 mod renumbering;
 mod sasl;

@@ -54,6 +54,7 @@ pub use node::{Node, WrapDisk};
 pub use peer::frame::{Compressor, PeerFrame};
 pub use process::{run, run_with_disk};
 pub use resources::{cpu_time, peak_rss_bytes};
+pub use security::quotas::Quotas;
 pub use security::tokens::{TokenEntry, TokensFile};
 #[doc(hidden)]
 pub use sennit_transport::Alarm;

@@ -18,7 +18,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit::{GroupError, GroupStatus, TopicSize};
-use sennit_gateway::PoolMetrics;
+use sennit_gateway::{Meter, PoolMetrics};
 use sennit_protocol::{Channel, QueueSize};
 use sennit_transport::StripedStream;
 use sennit_wire::{
@@ -26,6 +26,7 @@ use sennit_wire::{
 };
 
 use crate::diagnostics::STDERR;
+use crate::security::quotas::register_meters;
 use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
 
 const MAX_STOPWATCHES: usize = 16;
@@ -209,12 +210,14 @@ impl Metrics {
         origin: Origin,
         report: Report,
         survey: &sennit_http::Survey,
+        meters: &BTreeMap<String, Meter>,
     ) -> String {
         let scrape = Scrape { cluster: cluster.clone(), origin, report };
         let labels = [("region".into(), scrape.region_name(origin).into())];
         let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
         register_groups(&mut registry, &survey.groups);
         register_topics(&mut registry, &survey.topics);
+        register_meters(&mut registry, meters);
         let unsent = QueueSize::bytes("responses", self.client_unsent_bytes.get() as u64);
         register_queues(&mut registry, &[&self.queues.lock()[..], &[unsent]].concat());
         registry.register("clients", "Clients connected", self.clients.clone());

@@ -22,7 +22,7 @@ use crate::engine::{Engine, threads};
 use crate::error::NodeError;
 use crate::files::folder_id;
 use crate::metrics::Metrics;
-use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
+use crate::net::client::{MAX_PARTIAL_REQUEST_BYTES, MAX_THROTTLED_BYTES};
 use crate::net::listener::{listen, listen_address, shares_machine};
 use crate::net::{acceptor, coalescing};
 use crate::resources::{random, room_for_clients};
@@ -111,6 +111,7 @@ impl Node {
             inbox: Default::default(),
             read_pace: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
+            throttled: Pool::new(MAX_THROTTLED_BYTES, metrics.pool("throttled_bytes")),
             invitations: Default::default(),
             io_threads,
             tls,

@@ -41,6 +41,12 @@ pub const TOKENS_RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 pub const CLIENT_STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A client pings every second. One that is sent anything after this much silence is also told of the silence.
 pub const CLIENT_UNHEARD_DELAY: Duration = Duration::from_millis(1500);
+/// How often a client is told what a quota is holding back. It answers with a ping.
+pub const THROTTLE_NOTICE_INTERVAL: Duration = Duration::from_millis(100);
+/// None of its held appends is released once it has been silent for this long.
+pub const THROTTLE_PAUSE_TIMEOUT: Duration = Duration::from_millis(400);
+/// And they are dropped after this long, since its next bytes may be old.
+pub const THROTTLE_DROP_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A connection times an append at most this often.
 pub const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 

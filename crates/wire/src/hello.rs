@@ -54,6 +54,9 @@ pub enum Caller {
     /// [`Self::ClientOfRegions`], if its last connection stalled. After the welcome it sends [`PATH_TEST_BYTES`], and gets them back.
     #[wire(tag = 8)]
     TestingClient { token: Option<String>, regions: Vec<String> },
+    /// Either of those, from a node's HTTP or Kafka port, which has itself held the token to its quotas. It shows that node's certificate.
+    #[wire(tag = 9)]
+    Gateway { token: String, regions: Vec<String>, tests_path: bool },
 }
 
 /// 128 random bits that name a stream at its callee, and that only its caller was told.

@@ -326,7 +326,17 @@ pub enum Response {
     /// Each lane with shards that has been overruled, and the newest generation that was allowed to open so. If there are
     /// any, it comes before each [`Self::Routes`].
     Overrules(Vec<(Lane, Generation)>),
+    /// The token is over a quota, so the node is holding these back. It drops the appends unless a ping answers this.
+    Throttled {
+        /// The oldest that it holds of each sequence.
+        appends: Vec<(Lane, AppendId)>,
+        /// Each [flow](Self::bulk_flow) that has pages or updates waiting.
+        flows: Vec<u64>,
+    },
 }
+
+/// The [flow](Response::bulk_flow) of a subscription's updates. No cursor of the SDK has this number.
+pub const SUBSCRIPTION_FLOW: u64 = 0;
 
 impl Response {
     /// If others may overtake it, its flow in the connection's [`FairQueue`](crate::FairQueue): its read's cursor.
@@ -334,8 +344,7 @@ impl Response {
     pub fn bulk_flow(&self) -> Option<u64> {
         match self {
             Self::Read { id, answer } if !answer.is_warning() => Some(id.cursor),
-            // No cursor of the SDK has this number.
-            Self::Update(_) => Some(0),
+            Self::Update(_) => Some(SUBSCRIPTION_FLOW),
             _ => None,
         }
     }

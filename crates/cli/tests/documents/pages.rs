@@ -109,9 +109,10 @@ fn a_group_reads_from_the_command_line_and_over_http() {
 #[test]
 fn the_security_snippets_make_a_cluster_and_its_tokens() {
     let terminal = Terminal::new();
-    let printed = terminal.run(&snippets::<2>("docs/SECURITY.md", "sh").concat());
+    let printed = terminal.run(&snippets::<3>("docs/SECURITY.md", "sh").concat());
     assert!(printed.contains("billing\tappend 0-99; read all"));
-    assert!(!terminal.run("sennit token list --cluster prod/cluster.toml").contains("billing"));
+    let listed = terminal.run("sennit token list --cluster prod/cluster.toml");
+    assert!(!listed.contains("billing") && listed.contains("each node: append 9.5 MiB/s; read unlimited"));
 }
 
 #[test]

@@ -42,6 +42,8 @@ struct Owner {
     has_mail: bool,
     /// When one of its reads last came nearer to the front of a queue.
     came_nearer: Time,
+    /// When a node last said that a quota was holding back one of its pages.
+    throttled: Time,
 }
 
 impl Owner {
@@ -494,7 +496,19 @@ impl Calls {
     }
 
     pub fn came_nearer(&self, mailbox: Mailbox) -> Time {
-        self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.came_nearer)
+        self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.came_nearer.max(owner.throttled))
+    }
+
+    pub fn last_throttled(&self, mailbox: Mailbox) -> Time {
+        self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.throttled)
+    }
+
+    /// A node has pages for the cursor, and is holding them back for a quota.
+    pub fn handle_throttled(&mut self, now: Time, cursor: u64, tuning: &super::Tuning) {
+        let Some(call) = self.calls.get_mut(&CallId(cursor)) else { return };
+        self.owners.entry(call.mailbox).and_modify(|owner| owner.throttled = now);
+        call.patient_until = call.patient_until.max(now + tuning.resend_after);
+        call.due = call.due.max(call.patient_until);
     }
 
     /// A replica's disk has a queue. A reader's cursors then share out the replicas among them, and each waits at its own.

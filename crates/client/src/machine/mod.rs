@@ -35,6 +35,7 @@ mod shared_ends;
 mod signed_commits;
 mod splits;
 mod subscriptions;
+mod throttling;
 mod topic;
 mod topic_change;
 mod topic_checks;
@@ -235,6 +236,7 @@ impl ClientCore {
             }
             Response::Retry { .. } | Response::PagePart { .. } => {}
             Response::Unheard => view.insist_on_ping(now, from),
+            Response::Throttled { appends, flows } => self.handle_throttled(now, from, &appends, &flows),
             Response::Overrules(overrules) => self.handle_overrules(now, overrules),
             Response::RunOffset { lane, id, offset } => {
                 self.appends.handle_run_offset(lane, id, *offset, &self.view)

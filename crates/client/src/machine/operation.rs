@@ -23,8 +23,12 @@ impl<E: Operation> PendingOp<E> {
     pub fn poll(&mut self, client: &mut ClientCore, now: Time) -> Option<E::Output> {
         let ctx = &mut client.ctx(self.mailbox, now);
         let mut output = self.operation.poll(ctx);
+        let time_allowed = self.operation.time_allowed(ctx.view.tuning.timeout);
+        if now >= self.deadline && ctx.calls.last_throttled(self.mailbox) > Time::default() {
+            self.deadline = self.deadline.max(ctx.calls.last_throttled(self.mailbox) + time_allowed);
+        }
         if self.operation.take_progress() {
-            self.deadline = now + self.operation.time_allowed(ctx.view.tuning.timeout);
+            self.deadline = now + time_allowed;
         } else if output.is_none() && (now >= self.deadline || ctx.view.has_panicked) {
             ctx.view.passing_failures += 1;
             output = self.fail_if_barred(ctx).or_else(|| Some(self.operation.timeout_error(ctx)));

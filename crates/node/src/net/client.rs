@@ -4,6 +4,7 @@
 //! requests that it has read as one batch, and writes a round's responses without waking the connections' tasks.
 
 mod moves;
+mod throttle;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use self::moves::Balancer;
+pub use self::throttle::MAX_THROTTLED_BYTES;
+use self::throttle::Throttle;
 use super::balance::work_of;
 use super::heavy_reader::PageLoad;
 use super::worker::Worker;
@@ -141,6 +144,7 @@ struct ClientConnection {
     work: Cell<u64>,
     /// The thread that it is to move to.
     destination: Cell<Option<ThreadId>>,
+    throttle: Throttle,
 }
 
 impl Clients {
@@ -178,6 +182,7 @@ impl Clients {
             page_load: Cell::default(),
             work: Cell::new(0),
             destination: Cell::new(None),
+            throttle: Throttle::new(),
         };
         let receiver = FrameReceiver::new(max_request_bytes(self.worker.shared.cluster.get().layout()));
         let reception = Reception { receiver, partial: None, reported_parts: 0 };
@@ -224,15 +229,15 @@ impl Clients {
         let mut page_bytes = 0;
         for (flow, mut page) in pages {
             if let Response::Update(update) = &mut page
-                && is_behind
+                && (is_behind || client.throttle.has_pages())
             {
                 update.fragments_mut().for_each(Fragment::unpin);
             }
-            for part in page.take_parts().into_iter().chain([page]) {
-                let frame = self.worker.frames_at(client.version, [part]);
-                page_bytes += size(&frame);
-                self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
-            }
+            let parts = page.take_parts().into_iter().chain([page]);
+            let mut parts: SmallVec<[_; 1]> =
+                parts.map(|it| self.worker.frames_at(client.version, [it])).collect();
+            page_bytes += parts.iter().map(size).sum::<usize>();
+            self.admit_page(client, flow, &mut parts);
         }
         client.work.update(|work| work + work_of(page_bytes));
         if self.thread == ThreadId::DATA && client.destination.get().is_none() {
@@ -297,7 +302,11 @@ impl Clients {
         let invitee =
             Invitee::Client { fingerprint: client.authorization.fingerprint, holder: client.holder.clone() };
         let receive_until_moved = async {
-            let destination = self.receive(&client, &mut reception).await?;
+            let destination = tokio::select! {
+                biased;
+                destination = self.receive(&client, &mut reception) => destination?,
+                Err(malformed) = self.release(&client), if client.authorization.meter.is_counting() => Err(malformed)?,
+            };
             Ok(self.prepare_move(client.id, destination).await)
         };
         // Sending comes before listening, which may be waiting for it to make room.
@@ -367,6 +376,10 @@ impl Clients {
             .await?;
             client.listening_since.set(None);
             client.work.update(|work| work + work_of(read_bytes));
+            if read_bytes > 0 && client.authorization.meter.is_counting() {
+                client.throttle.heard_at.set(Instant::now());
+                client.authorization.meter.count_requests(messages.len());
+            }
             let has_finished_one = !messages.is_empty();
             for message in messages {
                 self.handle_request(client, message).await?;
@@ -395,25 +408,37 @@ impl Clients {
     /// any.
     async fn handle_request(&self, client: &ClientConnection, message: Bytes) -> Result<(), Malformed> {
         let shared = &self.worker.shared;
-        let (request, list_bytes) = Request::from_client(message.clone(), client.version)?;
-        client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message.len()) + list_bytes);
-        let refusal = Permissions(&client.authorization)
-            .refusal(&request, shared.cluster.get().layout().of(shared.origin));
-        // Every connection may be waiting here, and only their messages' bytes are bounded. So a request with long lists
-        // is dropped, and decoded again once it has permits.
-        let request = Some(request).filter(|_| list_bytes <= CREDIT_BYTES);
-        self.acquire_owed(client, CREDIT_BYTES).await;
-        if let Some(refusal) = refusal {
+        let request = self.reserve_for(client, message.clone()).await?;
+        let layout = shared.cluster.get().layout().of(shared.origin);
+        if let Some(refusal) = Permissions(&client.authorization).refusal(&request, layout) {
             shared.metrics.forbidden.inc();
-            self.queue(client, self.worker.frames_at(client.version, [refusal]), Outbox::push);
+            self.tell(client, refusal);
             return Ok(());
         }
-        let request = request.map_or_else(|| Request::from_bytes_at(message, client.version), Ok)?;
+        if !self.admit_request(client, &request, &message) {
+            return Ok(());
+        }
         let delay = shared.read_pace.delay(client.holder.principal, &request);
         if !delay.is_zero() {
             self.worker.notify_engine();
             tokio::time::sleep(delay).await;
         }
+        self.forward(client, request);
+        Ok(())
+    }
+
+    /// Decodes a request, and waits for its room in the inbox.
+    async fn reserve_for(&self, client: &ClientConnection, message: Bytes) -> Result<Request, Malformed> {
+        let (request, list_bytes) = Request::from_client(message.clone(), client.version)?;
+        client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message.len()) + list_bytes);
+        // Every connection may be waiting here, and only their messages' bytes are bounded. So a request with long lists
+        // is dropped, and decoded again once it has permits.
+        let request = Some(request).filter(|_| list_bytes <= CREDIT_BYTES);
+        self.acquire_owed(client, CREDIT_BYTES).await;
+        request.map_or_else(|| Request::from_bytes_at(message, client.version), Ok)
+    }
+
+    fn forward(&self, client: &ClientConnection, request: Request) {
         client.latency_samples.borrow_mut().start(&request);
         let input = Input::Request {
             from: client.id,
@@ -423,17 +448,15 @@ impl Clients {
         let mut batch = self.worker.batch.borrow_mut();
         batch.began.get_or_insert_with(std::time::Instant::now);
         batch.inputs.push(input);
-        Ok(())
     }
 
     /// Waits for permits for all that the client has sent, unless that is no more than `credit_bytes`.
     async fn acquire_owed(&self, client: &ClientConnection, credit_bytes: usize) {
-        if client.owed_bytes.get() > credit_bytes {
+        let owed_bytes = client.owed_bytes.get();
+        if owed_bytes > credit_bytes {
             let inbox = &self.worker.shared.inbox;
-            let permits = inbox
-                .acquire(&client.byte_limit, &client.principal_byte_limit, client.owed_bytes.get())
-                .await;
-            client.owed_bytes.set(0);
+            let permits = inbox.acquire(&client.byte_limit, &client.principal_byte_limit, owed_bytes).await;
+            client.owed_bytes.update(|owed| owed.saturating_sub(owed_bytes));
             let mut batch = self.worker.batch.borrow_mut();
             if batch.is_full() {
                 inbox.push_from_clients(&mut batch);

@@ -8,11 +8,12 @@ use base64::prelude::BASE64_STANDARD;
 use parking_lot::{Mutex, RwLock};
 use ring::digest::{SHA256, digest};
 use sennit::machine::TokenTag;
-use sennit_gateway::{Authorization, Fingerprint, KAFKA_GROUPS_TOPIC};
+use sennit_gateway::{Authorization, Fingerprint, KAFKA_GROUPS_TOPIC, Meter};
 use sennit_wire::{FileSetting, Grants, NodeFile, ShardRanges, Token, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
+use super::quotas::Quotas;
 use crate::error::{NodeError, read_text};
 use crate::files::{Secrecy, lock_file, write_file};
 use crate::resources::random;
@@ -38,6 +39,8 @@ pub struct TokenEntry {
     /// The hashes of its earlier secrets that still work.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub old_sha256: Vec<String>,
+    #[serde(default, skip_serializing_if = "Quotas::is_empty")]
+    pub quota: Quotas,
 }
 
 impl TokensFile {
@@ -68,6 +71,7 @@ impl TokensFile {
             sha256,
             identity: None,
             old_sha256: Vec::new(),
+            quota: Quotas::default(),
         });
         file.write(path).map(|()| token)
     }
@@ -94,6 +98,18 @@ impl TokensFile {
         Self::edit(path, name, |entry| {
             entry.old_sha256.clear();
             Ok(())
+        })
+    }
+
+    /// Changes a token's quotas, and returns them.
+    pub fn change_quotas(
+        path: &Path,
+        name: &str,
+        change: impl FnOnce(&mut Quotas),
+    ) -> Result<Quotas, NodeError> {
+        Self::edit(path, name, |entry| {
+            change(&mut entry.quota);
+            entry.quota.check().map(|()| entry.quota)
         })
     }
 
@@ -146,7 +162,7 @@ const NODES: Fingerprint = [1; 32];
 pub fn of_nodes() -> Authorization {
     let topic: ShardRanges = KAFKA_GROUPS_TOPIC.parse().expect("the name is valid");
     let grants = Grants { append: topic.clone(), read: topic.clone(), trim: topic, admin: false };
-    Authorization { fingerprint: NODES, grants }
+    Authorization { fingerprint: NODES, grants, meter: Meter::default() }
 }
 
 /// Where no tokens are required, a node's own client sends this in place of one. That proves nothing, as nothing can there,
@@ -164,18 +180,48 @@ pub fn is_of_nodes(authorization: &Authorization) -> bool {
     [NODES, MARKED_NODES].contains(&authorization.fingerprint)
 }
 
+/// What the file says of one secret.
+#[derive(Clone, PartialEq)]
+struct Listing {
+    fingerprint: Fingerprint,
+    name: String,
+    quotas: Quotas,
+}
+
 /// The tokens that a running node honours.
 pub struct Tokens {
     path: Option<PathBuf>,
-    in_force: RwLock<BTreeMap<Key, Fingerprint>>,
+    in_force: RwLock<BTreeMap<Key, Listing>>,
+    /// By name. Each outlasts a change of the file, since connections hold it.
+    meters: RwLock<BTreeMap<String, Meter>>,
     /// What was last logged, so that a mistake is not logged at every look.
     last_logged: Mutex<String>,
 }
 
 impl Tokens {
     pub fn load(path: Option<PathBuf>) -> Result<Self, NodeError> {
-        let in_force = path.as_deref().map(read_fingerprints).transpose()?.unwrap_or_default();
-        Ok(Self { path, in_force: RwLock::new(in_force), last_logged: Mutex::default() })
+        let listings = path.as_deref().map(read_listings).transpose()?.unwrap_or_default();
+        let (in_force, meters, last_logged) = Default::default();
+        let tokens = Self { path, in_force, meters, last_logged };
+        tokens.put_in_force(listings);
+        Ok(tokens)
+    }
+
+    fn put_in_force(&self, listings: BTreeMap<Key, Listing>) {
+        let (mut in_force, mut meters) = (self.in_force.write(), self.meters.write());
+        // A token that has been renamed in the file is still the same one to its connections.
+        let earlier = |key| meters.get(&in_force.get(key)?.name).cloned();
+        let mut kept = BTreeMap::from_iter(
+            listings.iter().filter_map(|(key, it)| Some((it.name.clone(), earlier(key)?))),
+        );
+        for Listing { name, quotas, .. } in listings.values() {
+            quotas.apply_to(kept.entry(name.clone()).or_insert_with(Meter::counting));
+        }
+        (*in_force, *meters) = (listings, kept);
+    }
+
+    pub fn meters(&self) -> BTreeMap<String, Meter> {
+        self.meters.read().clone()
     }
 
     pub fn are_required(&self) -> bool {
@@ -185,24 +231,33 @@ impl Tokens {
     pub fn authenticate(&self, token: Option<&str>) -> Option<Authorization> {
         if !self.are_required() {
             let fingerprint = if token == Some(NODE_MARKER) { MARKED_NODES } else { Fingerprint::default() };
-            return Some(Authorization { fingerprint, grants: Grants::everything() });
+            return Some(Authorization {
+                fingerprint,
+                grants: Grants::everything(),
+                meter: Meter::default(),
+            });
         }
         // Only a token that was issued is decoded.
-        let fingerprint = *self.in_force.read().get(&key_of(&hash(token?)))?;
-        Some(Authorization { fingerprint, grants: token?.parse::<Token>().ok()?.grants })
+        let (key, in_force) = (key_of(&hash(token?)), self.in_force.read());
+        let Listing { fingerprint, name, .. } = in_force.get(&key)?;
+        let meter = self.meters.read()[name].clone();
+        Some(Authorization { fingerprint: *fingerprint, grants: token?.parse::<Token>().ok()?.grants, meter })
     }
 
     pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {
         !self.are_required()
             || *fingerprint == NODES
-            || self.in_force.read().get(&key_of(fingerprint)) == Some(fingerprint)
+            || self.in_force.read().get(&key_of(fingerprint)).is_some_and(|it| it.fingerprint == *fingerprint)
     }
 
     /// The tokens in force, in a form that nodes can be compared by.
     pub fn file_setting(&self) -> FileSetting {
-        let in_force: Vec<_> = self.in_force.read().values().copied().collect();
+        let in_force = self.in_force.read();
+        let bytes = Vec::from_iter(
+            in_force.values().flat_map(|it| it.fingerprint.into_iter().chain(it.quotas.bytes())),
+        );
         let value = match self.are_required() {
-            true => format!("{} (checksum {:08x})", in_force.len(), checksum(in_force.as_flattened())),
+            true => format!("{} (checksum {:08x})", in_force.len(), checksum(&bytes)),
             false => "not required".into(),
         };
         FileSetting { file: NodeFile::Tokens, name: "tokens".into(), value }
@@ -214,13 +269,13 @@ impl Tokens {
 
     /// Returns whether the tokens have changed. A file with a mistake in it changes nothing.
     pub fn reload(&self) -> bool {
-        match self.path.as_deref().map(read_fingerprints) {
+        match self.path.as_deref().map(read_listings) {
             Some(Ok(in_force)) => {
                 self.last_logged.lock().clear();
                 let changed = in_force != *self.in_force.read();
                 if changed {
                     info!(tokens = in_force.len(), "the tokens have changed");
-                    *self.in_force.write() = in_force;
+                    self.put_in_force(in_force);
                 }
                 return changed;
             }
@@ -244,18 +299,22 @@ fn hash(token: &str) -> Hash {
     digest(&SHA256, token.trim().as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
-fn read_fingerprints(path: &Path) -> Result<BTreeMap<Key, Fingerprint>, NodeError> {
+fn read_listings(path: &Path) -> Result<BTreeMap<Key, Listing>, NodeError> {
     let mut in_force = BTreeMap::new();
     for entry in TokensFile::read(path)?.tokens {
         let decode = |text: &String| -> Result<Hash, NodeError> {
             let hash = BASE64_STANDARD.decode(text).ok().and_then(|hash| hash.try_into().ok());
             hash.ok_or_else(|| NodeError::mistake(path, format!("the hash of {:?} is damaged", entry.name)))
         };
+        entry
+            .quota
+            .check()
+            .map_err(|mistake| NodeError::mistake(path, format!("for {:?}, {mistake}", entry.name)))?;
         let identity = decode(entry.identity.as_ref().unwrap_or(&entry.sha256))?;
         for secret in entry.old_sha256.iter().chain([&entry.sha256]) {
             let (key, mut fingerprint) = (key_of(&decode(secret)?), identity);
             *fingerprint.last_chunk_mut().expect("a fingerprint is longer") = key;
-            in_force.insert(key, fingerprint);
+            in_force.insert(key, Listing { fingerprint, name: entry.name.clone(), quotas: entry.quota });
         }
     }
     Ok(in_force)

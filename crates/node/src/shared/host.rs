@@ -52,6 +52,13 @@ impl Host for Shared {
         options
     }
 
+    fn gateway_client_options(&self) -> ClientOptions {
+        match self.requires_tokens() {
+            true => self.own_client_options().for_gateway(),
+            false => self.client_options(),
+        }
+    }
+
     fn own_client_options(&self) -> ClientOptions {
         let options = self.client_options().connector(self.tls.as_ref().map(|tls| tls.connector.clone()));
         if self.requires_tokens() { options } else { options.token(crate::security::tokens::NODE_MARKER) }
@@ -76,7 +83,7 @@ impl HttpHost for Shared {
     }
 
     fn render_metrics(&self, report: Report, survey: &sennit_http::Survey) -> String {
-        self.metrics.render(self.cluster.get(), self.origin, report, survey)
+        self.metrics.render(self.cluster.get(), self.origin, report, survey, &self.tokens.meters())
     }
 
     fn dev_socket(&self) -> Option<&Path> {

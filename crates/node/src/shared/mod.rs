@@ -45,6 +45,8 @@ pub struct Shared {
     pub inbox: Inbox,
     /// The bytes of clients' large requests that have only partly arrived.
     pub partial_requests: Arc<Pool>,
+    /// The bytes of appends and pages that quotas are holding back.
+    pub throttled: Arc<Pool>,
     pub read_pace: read_pace::ReadPace,
     pub invitations: Invitations,
     /// The way to the network threads.

@@ -17,6 +17,7 @@ mod links;
 mod moved_nodes;
 mod offsets;
 mod pages;
+mod quotas;
 mod raw;
 mod rejections;
 mod relay;

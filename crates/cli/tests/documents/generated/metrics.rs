@@ -16,14 +16,36 @@ pub fn all() -> String {
     let address = status["nodes"][0]["http"].as_str().unwrap();
     // The labels are taken from samples, and a scrape does not wait long for those of the groups.
     let has_groups = |page: &String| page.contains("sennit_group_lag_seconds{");
-    describe(&(0..100).map(|_| scrape(address)).find(has_groups).expect("no scrape had the group"))
+    let page = (0..100).map(|_| scrape(address, "none")).find(has_groups).expect("no scrape had the group");
+    describe(&(page + &families_of_tokens(&terminal, address)))
 }
 
-fn scrape(address: &str) -> String {
+/// Only a node that asks for tokens has these, so it is started again as one.
+fn families_of_tokens(terminal: &Terminal, address: &str) -> String {
+    let (folder, config) = (terminal.folder().join(".sennit"), "east-1/node.toml");
+    let settings = std::fs::read_to_string(folder.join(config)).unwrap();
+    std::fs::write(folder.join(config), format!("tokens = \"../tokens.toml\"\n{settings}")).unwrap();
+    std::fs::write(folder.join("tokens.toml"), "tokens = []").unwrap();
+    let token = terminal.run("sennit token add reader 2>/dev/null");
+    terminal
+        .run("sennit token quota reader --read 1MB; sennit fault kill east-1; sennit fault restart east-1");
+    let has_tokens = |page: &String| page.contains("sennit_token_");
+    let page =
+        (0..600).map(|_| scrape(address, token.trim())).find(has_tokens).expect("no scrape had the token");
+    page.split("# HELP ")
+        .filter(|it| it.starts_with("sennit_token_"))
+        .flat_map(|it| ["# HELP ", it])
+        .collect()
+}
+
+/// Empty if nothing is listening.
+fn scrape(address: &str, token: &str) -> String {
     std::thread::sleep(std::time::Duration::from_millis(100));
-    let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
-    write!(socket, "GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    socket.read_to_string(&mut page).unwrap();
+    let mut page = String::new();
+    if let Ok(mut socket) = TcpStream::connect(address) {
+        write!(socket, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        socket.read_to_string(&mut page).unwrap();
+    }
     page
 }
 

@@ -22,10 +22,10 @@ use super::key::UNDATED;
 use super::pending::Completion;
 use super::redo::Redo;
 use super::withdrawal::{Attendance, attendance};
-use crate::machine::SessionState;
 use crate::machine::cadence::Hold;
 use crate::machine::session::Hearsay;
 use crate::machine::view::{SHORT_WAIT, View};
+use crate::machine::{SessionState, Tuning};
 
 /// The most appends in flight, however small they are.
 const MAX_IN_FLIGHT: usize = 1024;
@@ -432,6 +432,18 @@ impl InFlight {
                 let bearable = (cost as f64 * BEARABLE_LAG.div_duration_f64(lag)) as usize;
                 self.congestion_window.handle_overloaded(serial, next_serial, bearable)
             }
+        }
+    }
+
+    /// The head is holding back all from `serial` on, so their time begins again. That of earlier ones runs on.
+    pub fn handle_throttled(&mut self, now: Time, serial: u64, tuning: &Tuning) {
+        let place = usize::try_from(serial.saturating_sub(self.first)).unwrap_or(usize::MAX);
+        let sent = self.sent.iter_mut().skip(place).flatten().map(|it| &mut it.batch);
+        for batch in sent.chain(&mut self.waiting).chain(self.refused.values_mut()) {
+            batch.deadline = now + tuning.timeout;
+        }
+        if place == 0 && self.resend_at > now && self.reception != Reception::TurnedAway {
+            self.resend_at = self.resend_at.max(now + tuning.resend_after);
         }
     }
 

@@ -139,6 +139,10 @@ impl ParkedLines {
         }
     }
 
+    pub fn set_deadlines(&mut self, deadline: Time) {
+        self.0.values_mut().flatten().for_each(|parked| parked.deadline = deadline);
+    }
+
     pub fn take(&mut self, line: &Line) -> VecDeque<Parked> {
         self.0.remove(line).unwrap_or_default()
     }

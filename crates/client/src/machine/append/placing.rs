@@ -57,6 +57,14 @@ struct Hold {
     last: Time,
 }
 
+impl Replay {
+    /// What is parked or turned away waits for the lanes' earlier appends, which a quota is holding back.
+    pub fn renew_deadlines(&mut self, now: Time, tuning: &crate::machine::Tuning) {
+        self.parked.set_deadlines(now + tuning.timeout);
+        self.holds.values_mut().for_each(|hold| hold.first = now);
+    }
+}
+
 impl ClientCore {
     /// Whether the client knows where these topics' keys go.
     #[inline]

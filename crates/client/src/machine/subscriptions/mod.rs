@@ -359,6 +359,11 @@ impl Subscriptions {
         Ok(())
     }
 
+    /// The node has updates, and is holding them back for a quota.
+    pub fn handle_throttled(&mut self, now: Time, node: NodeId) {
+        self.sessions.entry(node).and_modify(|session| session.record_heard(now));
+    }
+
     pub fn advance(&mut self, now: Time, view: &mut View) {
         if now < self.wake_at(view) {
             return;

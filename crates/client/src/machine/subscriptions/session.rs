@@ -138,6 +138,11 @@ impl Session {
         self.behind.clone_from(&update.behind);
     }
 
+    pub fn record_heard(&mut self, now: Time) {
+        self.heard = now;
+        self.unanswered = self.unanswered.map(|(serial, _)| (serial, now));
+    }
+
     /// The watermark that the last update implies for a remote stream.
     pub fn implied_watermark(&self, stream: Stream) -> Stamp {
         let epoch = self.sent_through[stream.origin];

@@ -1,0 +1,71 @@
+"""A token floods Kafka's port with real clients, and is held to its quotas."""
+
+import os
+import re
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+
+import pytest
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+
+from clients import PATIENCE_S
+from conftest import Cluster, running
+
+RATE, RECORD_BYTES = 500_000, 1000
+# They take 8 s, after the half second's worth that may be saved up.
+RECORDS, LEAST_S = 4250, 8
+
+
+@pytest.fixture(scope="module")
+def secure(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with running(tmp_path_factory.mktemp("dev"), "--regions", "east", "--nodes", "1", "--lanes", "2", "--tls") as it:
+        yield it
+
+
+def limited_login(cluster: Cluster, topic: str, delays: list[float]) -> dict[str, object]:
+    """librdkafka's settings for a new token with quotas. Each `throttle_time_ms` that it is sent goes in `delays`."""
+    token = cluster.run("token", "add", topic, "--append", topic, "--read", topic)
+    cluster.run("token", "quota", topic, "--append", RATE, "--read", RATE)
+    cluster.wait_until_healthy()
+    return {
+        "bootstrap.servers": cluster.bootstrap(),
+        "security.protocol": "sasl_ssl",
+        "ssl.ca.location": re.search(r"ssl\.ca\.location=(\S+)", (cluster.folder / "dev.log").read_text())[1],
+        "sasl.mechanism": "PLAIN",
+        "sasl.username": "token",
+        "sasl.password": token,
+        "throttle_cb": lambda event: delays.append(event.throttle_time),
+    }
+
+
+def assert_held(began: float, delays: list[float]) -> None:
+    """A busy machine may be slower than the quota, so only the time that the client was told to wait has an upper limit."""
+    took = time.monotonic() - began
+    print(f"{took:.2f} s, against {LEAST_S}; told to wait {sum(delays):.2f} s")
+    assert took > 0.9 * LEAST_S
+    assert 0 < sum(delays) < 1.1 * (LEAST_S + 0.5)
+    delays.clear()
+
+
+@pytest.mark.parametrize("is_idempotent", [False, True])
+def test_a_flood_is_slowed_and_told_so_and_loses_nothing(secure: Cluster, is_idempotent: bool) -> None:
+    topic, delays, errors = secure.create_topic(), [], []
+    login = limited_login(secure, topic, delays)
+    producer = Producer(login | {"enable.idempotence": is_idempotent, "batch.size": 50_000, "retries": 1})
+    producer.list_topics(topic, PATIENCE_S)
+    sent, began = [os.urandom(RECORD_BYTES) for _ in range(RECORDS)], time.monotonic()
+    for value in sent:
+        producer.produce(topic, value, on_delivery=lambda error, _: errors.append(error))
+    assert producer.flush(PATIENCE_S) == 0 and errors == [None] * RECORDS
+    assert_held(began, delays)
+
+    consumer, got = Consumer(login | {"group.id": "unused", "enable.auto.commit": False}), []
+    consumer.assign([TopicPartition(topic, 0, 0)])
+    began = time.monotonic()
+    while len(got) < RECORDS and time.monotonic() < began + PATIENCE_S:
+        got += [it.value() for it in consumer.consume(100, 0.05) if not it.error()]
+    assert got == sent
+    assert_held(began, delays)
+    with suppress(KafkaException):
+        consumer.close()
