@@ -1,19 +1,16 @@
-# BUG-4320: after a restore, a read of what remains can skip an entry that offsets still count as kept
+# BUG-4320: after a restore, a read of what remains could skip an entry that offsets still counted as kept
 
-2027-01-10. Severity: low. Status: **open**.
+2027-01-10. Severity: low. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** Seed 1007 of the family `lifetimes`, made to split its lanes. The reader gave 2 entries, at offsets 68 and 70, where `offsets()` said that 11 were kept from 63 on.
+A backup had caught one lane's cutoff at epoch 692, and the other lanes' at 681.
 
-**What happens.** A backup can catch a topic's lanes at different steps of its retention. After the restore, `Start::Remains` begins beyond the furthest step on every lane, and `offsets()` counts what each lane still has.
-In a region whose order differs from the source's, a skipped entry can then lie between two that the reader gives. Each entry's own offset is right, and the skipped ones had expired in the source region.
+**A wrong guess** was that the reader's `skip_expired` did it, with no split. But a manifest has no horizon. There were two causes, and both need a split, so no release had them.
 
-**How to avoid it.** Ask `offset_of` for an entry's offset, and do not count back from the end.
+- A reader begins a shard beyond the highest cutoff of all the lanes that have held it. A count lowered each lane's cutoff to that lane's newest entry of the shard, so a cutoff on a lane without any did not count.
+- A reader passes the remote entries that a local stream's dropped records had admitted. The first offset allowed for that only in founding lanes.
 
-## How it showed
+**The fix.** A count lowers the highest cutoff to the newest entry of all the shard's lanes, and the first offset follows a child's trim too. So each offset from the first on is that of an entry which `remains` gives.
+The entries that both leave out had expired in the source region.
 
-Seed 1007 of the family `lifetimes`, made to split its lanes, when that was written: four regions and twelve lanes, with a stagger. The reader gave 2 entries, at offsets 68 and 70, where `offsets()` said that 11 were kept from 63 on.
-One lane's cutoff of one origin was at epoch 692, and the other lanes' at 681.
-
-The cause above is read from those counts, and from `FindCutoffs::skip_expired`. It should need only several lanes, and no split, but no script shows that yet.
-
-**It has no test.** Later that day, seed 1007 with growth forced passed every check. Nothing was done to fix the bug, so the seed's schedule has probably moved.
+**The tests** are in `uneven_backups.rs`, with two mutants. They also found [BUG-4500](bug-4500-oldest-passed-an-entry-that-had-lost-its-admission.md).

@@ -44,6 +44,9 @@ pub struct Counting {
     pub dropped: Stamp,
     /// How much of `erased` is due to a cutoff of retention, and not to a trim.
     pub expired: Stamp,
+    /// The stream's cutoff, and its newest entry of the shard. A reader applies each cutoff to all of a shard's streams.
+    pub cutoff: Stamp,
+    pub newest: Stamp,
     /// Where the next page begins. None once the count is final.
     pub next: Option<Seek>,
     /// The watermark to read to, if no chunk comes first.

@@ -294,6 +294,8 @@ pub enum Response {
         expired: Box<crate::Expired>,
         /// Those of the cutoffs that the region took over from others as it joined.
         missed: Vec<SharedCutoff>,
+        /// The last record that the stream has dropped.
+        last_dropped: Box<StreamState>,
     },
     Settings {
         id: u64,

@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use sennit_wire::{
-    Anchor, Bookmark, Context, Epoch, EpochVector, Lane, Origin, Outage, Selection, SignedPositions, Stamp,
-    Time,
+    Anchor, Bookmark, ClusterId, Context, Epoch, EpochVector, Lane, Origin, Outage, Selection,
+    SignedPositions, Stamp, Time,
 };
 
 use super::calls::CallId;
@@ -69,6 +69,13 @@ impl Follow {
         }
     }
 
+    /// Only waits until the region is past the stamp, and the client has heard of its lane.
+    pub(super) fn stamp(cluster: ClusterId, stamp: Stamp) -> Self {
+        let mut context = Context { cluster, ..Context::default() };
+        context.seen[stamp.origin()] = stamp;
+        Self::new(&SessionState::new(cluster), context)
+    }
+
     /// Takes on what a bookmark's readers were given, and checks that all of its places are in the region's history.
     pub fn bookmark(session: &SessionState, bookmark: &Bookmark) -> Self {
         let mut follow = Self::new(session, bookmark.context());
@@ -117,9 +124,9 @@ impl Follow {
             self.asked.remove(&lane);
             self.has_answer = true;
             let end = answer.map_err(ContextError::Refused)?;
-            // X4: the client has every split up to this answer.
+            // X4: the client has every split up to this answer. The epoch lane is the first to make one.
             let is_passed = |stamp: &Stamp| match stamp.origin() == ctx.view.origin {
-                true => end.clock >= *stamp,
+                true => end.clock >= *stamp || lane == ctx.view.layout.epoch_lane(),
                 false => admits(&end.deps, *stamp),
             };
             if let Some(stamp) = self.unheard(ctx.view).find(is_passed) {
@@ -155,8 +162,8 @@ impl Follow {
             if is_sure {
                 continue;
             } else if view.has_pong
-                && view.may_have_lane(anchor.lane)
-                && (origin == view.origin || is_bound || admits(&view.deps, *stamp))
+                && (origin == view.origin
+                    || view.may_have_lane(anchor.lane) && (is_bound || admits(&view.deps, *stamp)))
             {
                 let (stamp, place, anchor) = (*stamp, claim.place, *anchor);
                 match claim.call.get_or_insert_with(|| VerifyCall::begin(ctx, stamp, place, anchor)).poll(ctx)
@@ -201,7 +208,7 @@ impl Follow {
         let (mut known, mut hearsay) = (SignedPositions::default(), SignedPositions::default());
         for (origin, commit) in self.context.signed.iter() {
             let Anchor { lane, position } = commit.record;
-            if origin.0 >= view.origins || !view.may_have_lane(lane) {
+            if origin.0 >= view.origins || view.is_impossible_lane(lane) {
                 continue;
             }
             match view.signed_commits.furthest(lane) {
@@ -217,6 +224,9 @@ impl Follow {
     /// Asks one more lane, without waiting for the last, which may be dead.
     fn ask_next(&mut self, ctx: &mut OpContext) {
         let (local, layout) = (self.context.seen[ctx.view.origin], ctx.view.layout);
+        if !ctx.view.may_have_lane(local.lane()) {
+            self.ask(ctx, layout.epoch_lane());
+        }
         let count = layout.data_lane_count();
         let at = |place| (place, layout.data_lanes().nth(place).expect("it is below the count"));
         let (place, lane) = match self.next_place {
@@ -226,10 +236,14 @@ impl Follow {
             }
             None => at(ctx.view.random.u16(..count as u16).into()),
         };
-        self.asked.entry(lane).or_insert_with(|| ctx.ask_end(lane, Selection::Only(Vec::new())));
+        self.ask(ctx, lane);
         self.next_place = Some((place + 1) % count);
         self.ask_at = ctx.now + ctx.view.backoff(SHORT_WAIT, (self.turns / 16).min(4));
         self.turns += 1;
+    }
+
+    fn ask(&mut self, ctx: &mut OpContext, lane: Lane) {
+        self.asked.entry(lane).or_insert_with(|| ctx.ask_end(lane, Selection::Only(Vec::new())));
     }
 }
 

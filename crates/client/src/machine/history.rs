@@ -27,10 +27,19 @@ pub(super) fn lowest_stamp(origin: Origin) -> Stamp {
 /// A replica cannot judge an anchor that is newer than all it has, since it may itself be out of date.
 /// So for a local anchor the lane's head is asked for its end too, which is never out of date.
 #[derive(Clone, Copy)]
-pub(super) struct VerifyCall {
-    pub(super) anchor: Anchor,
-    pub(super) replica: CallId,
-    pub(super) head: Option<CallId>,
+pub(super) enum VerifyCall {
+    /// The anchor is on a local lane that the client has yet to hear of, or that the region's history lacks.
+    FindingLane {
+        stamp: Stamp,
+        place: Stamp,
+        anchor: Anchor,
+        epoch_lane: CallId,
+    },
+    Asking {
+        anchor: Anchor,
+        replica: CallId,
+        head: Option<CallId>,
+    },
 }
 
 #[derive(Default)]
@@ -50,8 +59,6 @@ pub struct HistoryCheck {
     pub(super) guards: BTreeMap<(Stamp, Anchor), CheckState>,
     /// Those that have yet to be.
     pub(super) unasked: Vec<(Stamp, Anchor)>,
-    /// A conditional append is waiting for routes that have its anchor's lane.
-    pub(super) awaits_lane: bool,
     /// The generation with which each lane was last overruled.
     pub(super) overrules: BTreeMap<Lane, Generation>,
     /// When the client heard of the region's newest numbering of offsets.

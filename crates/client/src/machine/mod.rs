@@ -365,9 +365,6 @@ impl ClientCore {
         if self.view.routes.version.0 != incarnation {
             self.verify_history(now);
         }
-        if std::mem::take(&mut self.view.history.awaits_lane) {
-            self.wake_everything(now);
-        }
         self.view.history.copies.clear();
         self.update_outage(now);
         self.calls.wake_all(&mut self.view);

@@ -143,7 +143,11 @@ impl<'a> Search<'a> {
     }
 
     pub async fn first_offset(&mut self) -> Result<u64, ReadError> {
-        Ok(self.first_after(|counted| counted.floor).await?.1)
+        let (mut place, offset) = self.first_after(|counted| counted.floor).await?;
+        // A reader also passes the remote entries that a child's dropped records had admitted.
+        let before = place;
+        self.at_end.iter().for_each(|counted| place.merge(&counted.dropped_by_child.lowest(&self.end)));
+        if place == before { Ok(offset) } else { Ok(sum(&self.client.count_at(self.shards, place).await?)) }
     }
 
     /// A place that follows each shard's entries up to its bound, and no entry after the last of those. With its offset.

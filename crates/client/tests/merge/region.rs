@@ -183,6 +183,7 @@ impl Region {
                             cutoffs: Vec::new(),
                             expired: Box::default(),
                             missed: Vec::new(),
+                            last_dropped: Box::default(),
                         },
                     )
                 });

@@ -333,6 +333,10 @@ impl Server {
                             .unwrap_or_default(),
                         cutoffs: cutoffs_of(ctx, stream, selection),
                         expired: expired.into(),
+                        last_dropped: match ctx.setup.cluster.region(stream.origin) {
+                            Some(_) => ctx.store.trim(stream).through.into(),
+                            None => Box::default(),
+                        },
                     }
                 } else {
                     Response::Read { id: ReadId { cursor: id, serial: 0 }, answer: ReadAnswer::Elsewhere }

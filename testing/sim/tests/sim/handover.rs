@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    AppendKey, Bookmark, Conditions, ContextError, Entry, NewEntry, ProducerId, ReadError, RecordSequence,
-    Refusal, Run, Session, ShardSet, Start, Until,
+    AppendKey, Bookmark, Conditions, Context, ContextError, Entry, NewEntry, ProducerId, ReadError,
+    RecordSequence, Refusal, Run, Session, ShardSet, Start, Until,
 };
-use sennit_protocol::messages::{AtomicMessage, HeadMessage, ToParticipant};
+use sennit_protocol::messages::{AtomicMessage, ControlMessage, HeadMessage, ToParticipant};
 use sennit_sim::{Envelope, Output, Party, Process, Shape, World};
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request, Response, Stamp};
+use sennit_wire::{AdminCommand, Epoch, Lane, NodeId, Origin, Request, Response, Stamp};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -786,4 +786,96 @@ fn a_context_from_a_lane_that_its_epoch_did_not_have_is_forged() {
         let outcome = call(&mut world, &process, async move |it| it.follow(&context).await);
         assert!(matches!(outcome, Err(ContextError::Forged(stamp)) if stamp == forged), "{outcome:?}");
     }
+}
+
+/// BUG-4501. The head of another lane is cut off from all news of the split for longer than an append may wait.
+#[test]
+fn a_head_that_has_yet_to_hear_of_a_lane_does_not_call_its_stamp_forged() {
+    let mut world = World::healthy(shape(&[12]));
+    let (process, late) = (connect(&mut world, EAST), Lane(1));
+    let deaf = Party::Node(world.replicas(EAST, late)[0]);
+    world.drop_messages(move |it| {
+        it.to_head().is_some_and(|(lane, _)| lane == late)
+            || it.ends().1 == deaf
+                && matches!(it.control(), Some(ControlMessage::Map(..) | ControlMessage::Raft(..)))
+    });
+    order(&mut world, 3);
+    world.run_until("the split", |it| it.layout().lanes_in(EAST) == 3);
+    let retries = world
+        .count_messages(move |it| matches!(it.response(), Some(Response::Retry { lane }) if *lane == late));
+    let appended = start(&mut world, &process, async |it| {
+        assert_eq!(it.append(MOVED, "1").await?.lane(), CHILD);
+        it.append(1, "2").await
+    });
+    world.run_for(3 * SECOND);
+    world.clear_filter();
+    wait(&mut world, &appended).unwrap();
+    assert!(retries.count() > 0, "the append never waited too long");
+}
+
+/// BUG-4502.
+#[test]
+fn the_links_of_an_entry_on_a_lane_that_the_client_has_yet_to_hear_of_are_found() {
+    let mut world = World::healthy(shape(&[3]));
+    let (ahead, late) = (connect(&mut world, EAST), connect(&mut world, EAST));
+    let deaf = Party::Client(late.id);
+    world.drop_messages(move |it| it.ends().1 == deaf);
+    grow(&mut world, 3);
+    let stamp = call(&mut world, &ahead, async |it| it.append(MOVED, "1").await.unwrap());
+    let offset = start(&mut world, &late, async move |it| {
+        it.client().links(stamp).await?;
+        it.offset_of([MOVED], stamp).await
+    });
+    world.run_for(SECOND / 10);
+    world.clear_filter();
+    assert_eq!(wait(&mut world, &offset), Ok(Some(0)));
+
+    // The region is beyond this stamp, and has no such lane.
+    let (forged, began) = (Stamp::new(stamp.epoch(), 1, Lane(9), EAST), world.now());
+    let links = call(&mut world, &late, async move |it| it.client().links(forged).await);
+    assert!(links == Err(ReadError::UnknownStamp(forged)) && world.now() - began < SECOND, "{links:?}");
+}
+
+/// BUG-4503. Pongs show the client that the region is beyond the context, and its routes are late.
+#[test]
+fn a_context_keeps_its_causes_on_a_lane_that_the_client_has_yet_to_hear_of() {
+    let mut world = World::healthy(shape(&[3]));
+    let (ahead, late) = (connect(&mut world, EAST), connect(&mut world, EAST));
+    let deaf = Party::Client(late.id);
+    world.drop_messages(move |it| it.ends().1 == deaf && matches!(it.response(), Some(Response::Routes(_))));
+    grow(&mut world, 3);
+    let context = call(&mut world, &ahead, async |it| {
+        it.append(MOVED, "cause").await.unwrap();
+        it.append(1, "effect").await.unwrap();
+        it.context()
+    });
+    let has_cause = |context: &Context| context.signed.iter().any(|(_, it)| it.record.lane == CHILD);
+    assert!(has_cause(&context));
+    world.run_for(2 * SECOND);
+    let taken = call(&mut world, &late, async move |it| it.follow(&context).await.map(|()| it.context()));
+    assert!(!has_heard_of_split(&mut world, &late));
+    assert!(has_cause(&taken.unwrap()));
+}
+
+/// BUG-4504. Only the epoch lane can say that there is no such lane, so the client asks it.
+#[test]
+fn a_bookmark_from_a_lane_that_the_region_lacks_is_refused_at_once() {
+    let mut world = World::healthy(shape(&[3]));
+    let (process, began) = (connect(&mut world, EAST), world.now());
+    call(&mut world, &process, async |it| {
+        it.append(0, "1").await.unwrap();
+        let (mut bookmark, mut context) = (read(&it, [0], Start::Beginning).await.1, it.context());
+        bookmark.anchors.0[EAST].lane = CHILD;
+        let refusal = it.read([0], Start::Bookmark(bookmark.clone()), Until::End).await.err();
+        assert!(
+            matches!(refusal, Some(ReadError::Bookmark(ContextError::OtherHistory { .. }))),
+            "{refusal:?}"
+        );
+        let guard = Conditions::new().tag("seat").unless_changed(&bookmark);
+        it.append_if([0], "2", &guard).await.unwrap_err();
+
+        context.seen[EAST] = Stamp::new(Epoch(1000), 1, CHILD, EAST);
+        assert_eq!(it.follow(&context).await, Err(ContextError::Forged(context.seen[EAST])));
+    });
+    assert!(world.now() - began < SECOND);
 }

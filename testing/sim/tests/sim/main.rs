@@ -97,6 +97,7 @@ mod topic_raises;
 mod topics;
 mod torn_snapshots;
 mod trims;
+mod uneven_backups;
 mod unfired;
 mod unheard_raises;
 mod weights;

@@ -8,6 +8,7 @@ use sennit_wire::{
 };
 
 use super::failures::{damaged, forbidden};
+use super::place::place_of;
 use crate::ReadError;
 use crate::machine::calls::{CallId, Target};
 use crate::machine::{OpContext, Operation};
@@ -29,12 +30,17 @@ pub struct Counted {
     pub erased: PerOrigin<Stamp>,
     pub dropped: PerOrigin<Stamp>,
     pub expired: PerOrigin<Stamp>,
+    /// The highest of the shard's streams' cutoffs, and the newest of their entries.
+    cutoff: PerOrigin<Stamp>,
+    newest: PerOrigin<Stamp>,
     /// An entry that was stored before 0.5. If the lane knows of any beyond the place, this is one of those.
     pub uncounted: PerOrigin<Stamp>,
     /// If not, no such entry is left up to the place.
     pub may_have_uncounted: bool,
     /// The last record that the shard's first local stream has dropped. The region's order is known from there on.
     pub last_dropped: StreamState,
+    /// The place up to which an added lane has dropped its records, if some had the shard's entries.
+    pub dropped_by_child: PerOrigin<Stamp>,
     /// The next entry, if that was asked for.
     pub following: PerOrigin<sennit_wire::Following>,
     /// For all of the shard's streams.
@@ -130,7 +136,10 @@ impl CountEntries {
     fn conclude(&mut self, scan: Scan) -> Option<Scan> {
         let (counted, origin, counting) = (&mut self.counted[scan.row], scan.stream.origin, &scan.counting);
         let raise = |place: &mut PerOrigin<Stamp>, stamp: Stamp| place[origin] = place[origin].max(stamp);
-        raise(&mut counted.floor, counting.floor);
+        raise(&mut counted.cutoff, counting.cutoff);
+        raise(&mut counted.newest, counting.newest);
+        // A reader begins beyond the highest cutoff, though the entries below it may be in a lane that has a lower one.
+        raise(&mut counted.floor, counting.floor.max(counted.cutoff[origin].min(counted.newest[origin])));
         raise(&mut counted.expired, counting.expired);
         raise(&mut counted.erased, counting.erased);
         raise(&mut counted.dropped, counting.dropped);
@@ -169,10 +178,11 @@ impl CountEntries {
             };
             self.has_progressed = true;
             for (row, counting) in question.rows.into_iter().zip(counts) {
-                if question.stream.origin == ctx.view.origin
-                    && question.stream.lane < ctx.view.layout.epoch_lane()
-                {
+                let is_local = question.stream.origin == ctx.view.origin;
+                if is_local && question.stream.lane < ctx.view.layout.epoch_lane() {
                     self.counted[row].last_dropped = *last_dropped;
+                } else if is_local && counting.dropped > Stamp::ZERO {
+                    self.counted[row].dropped_by_child.merge(&place_of(&last_dropped, ctx.view.origin));
                 }
                 let known = &mut self.counted[row].timestamps;
                 *known = Some(known.map_or(counting.timestamps, |it| it.and(counting.timestamps)));

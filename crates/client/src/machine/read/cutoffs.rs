@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
     Bookmark, BookmarkPart, Expired, Lane, NodeId, Origin, PerOrigin, Refusal, Request, Response, Selection,
-    Shard, SharedCutoff, Stamp, Stream, Time, TopicId, shard_ranges,
+    Shard, SharedCutoff, Stamp, Stream, StreamState, Time, TopicId, shard_ranges,
 };
 
+use super::holes::Holes;
 use crate::machine::OpContext;
 use crate::machine::calls::{CallId, Target};
 
@@ -20,7 +21,9 @@ pub struct FindCutoffs {
     began_at: Option<Time>,
     found: BTreeMap<Shard, PerOrigin<Stamp>>,
     /// The cutoffs that the region took over from others as it joined.
-    pub missed: Vec<SharedCutoff>,
+    missed: Vec<SharedCutoff>,
+    /// The last records that the local streams have dropped.
+    last_dropped: Vec<StreamState>,
     /// The furthest horizons on each topic's lanes. None is the numbered shards.
     expired: BTreeMap<Option<TopicId>, Expired>,
 }
@@ -59,8 +62,7 @@ impl FindCutoffs {
     /// Has the shards begin after all that has expired on any of their lanes. Streams drop their entries at different
     /// moments, so what is left of one may come before a hole in another.
     pub fn skip_expired(&self, bookmark: &mut Bookmark) {
-        let mut all = PerOrigin::default();
-        self.expired.values().for_each(|expired| all.merge(&expired.all));
+        let all = self.horizon();
         let part = |(topic, expired): (&Option<TopicId>, &Expired)| {
             let mut began = *topic.and_then(|id| expired.topics.get(&id)).unwrap_or(&expired.default);
             began.merge(&all);
@@ -71,6 +73,20 @@ impl FindCutoffs {
         if let Ok(skipped) = Bookmark::from_parts(bookmark.cluster, parts) {
             bookmark.advance_to(&skipped);
         }
+    }
+
+    /// Says what may be missing for a reader that begins at this place.
+    pub fn note_holes(self, began: &PerOrigin<Stamp>, holes: &mut Holes) {
+        let horizon = self.horizon();
+        self.last_dropped.iter().for_each(|last| holes.note_dropped_admissions(last, began, &horizon));
+        holes.note_missed(self.missed);
+    }
+
+    /// How far the region's own retention has got, for every shard.
+    fn horizon(&self) -> PerOrigin<Stamp> {
+        let mut all = PerOrigin::default();
+        self.expired.values().for_each(|expired| all.merge(&expired.all));
+        all
     }
 
     fn poll_stream(
@@ -85,8 +101,9 @@ impl FindCutoffs {
         let call = self.calls.entry((stream, witness)).or_insert_with(|| Some(ctx.ask(target, request)));
         match call.and_then(|call| ctx.calls.take(call)) {
             None => {}
-            Some(Response::Cutoffs { cutoffs, expired, missed, .. }) => {
+            Some(Response::Cutoffs { cutoffs, expired, missed, last_dropped, .. }) => {
                 *call = None;
+                self.last_dropped.extend((stream.origin == ctx.view.origin).then_some(*last_dropped));
                 self.missed.extend(missed);
                 let topics = match selection {
                     Selection::All => BTreeSet::from([None]),

@@ -6,13 +6,15 @@ use sennit_wire::{
 };
 
 use super::failures::{forbidden, trimmed};
-use crate::ReadError;
 use crate::machine::calls::CallId;
-use crate::machine::{OpContext, Operation};
+use crate::machine::{Follow, OpContext, Operation};
+use crate::{ContextError, ReadError};
 
 /// Gives the newest epoch of each other origin that comes before an entry.
 pub struct FindDeps {
     stamp: Stamp,
+    /// While the client has yet to hear of the stamp's lane.
+    follow: Option<Box<Follow>>,
     cursor: Option<CallId>,
     /// A replica has answered that it has nothing so new.
     was_absent: bool,
@@ -20,7 +22,16 @@ pub struct FindDeps {
 
 impl FindDeps {
     pub fn new(stamp: Stamp) -> Self {
-        Self { stamp, cursor: None, was_absent: false }
+        Self { stamp, follow: None, cursor: None, was_absent: false }
+    }
+
+    fn explain(&self, ctx: &OpContext, error: ContextError) -> ReadError {
+        match error {
+            ContextError::Outage(outage) => outage.into(),
+            ContextError::Refused(refusal) => refusal.into(),
+            ContextError::Unavailable => ReadError::Unavailable(ctx.view.layout.epoch_lane()),
+            _ => ReadError::UnknownStamp(self.stamp),
+        }
     }
 
     fn ask(&self, ctx: &mut OpContext, cursor: CallId) {
@@ -62,10 +73,16 @@ impl Operation for FindDeps {
             return Some(Err(outage.into()));
         }
         let (stamp, view) = (self.stamp, &ctx.view);
-        let may_be_data_lane = view.may_have_lane(stamp.lane()) && stamp.lane() != view.layout.epoch_lane();
-        if !may_be_data_lane || view.has_pong && stamp.origin().0 >= view.origins {
+        if stamp.lane() == view.layout.epoch_lane() || view.has_pong && stamp.origin().0 >= view.origins {
             return Some(Err(ReadError::UnknownStamp(stamp)));
         }
+        if !view.may_have_lane(stamp.lane()) {
+            let follow = self.follow.get_or_insert_with(|| Box::new(Follow::stamp(view.cluster.id, stamp)));
+            if let Err(error) = follow.poll(ctx)? {
+                return Some(Err(self.explain(ctx, error)));
+            }
+        }
+        self.follow = None;
         let Some(cursor) = self.cursor else {
             let cursor = *self.cursor.insert(ctx.add_cursor(stamp.lane()));
             self.ask(ctx, cursor);
@@ -91,7 +108,10 @@ impl Operation for FindDeps {
         })
     }
 
-    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        if let Some(follow) = &mut self.follow {
+            follow.timeout_error(ctx).map_err(|error| self.explain(ctx, error))?;
+        }
         Err(match self.was_absent {
             true => ReadError::UnknownStamp(self.stamp),
             false => ReadError::Unavailable(self.stamp.lane()),

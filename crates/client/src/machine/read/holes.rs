@@ -31,9 +31,30 @@ impl Holes {
     pub fn note_trim(&mut self, origin: Origin, last: &StreamState) {
         for (other, _) in last.deps.iter().filter(|(other, _)| *other != origin) {
             // A cause has a lower stamp than its effect.
-            let seen = (admitted(&last.deps, other).min(last.clock), origin);
-            self.followed.entry(other).and_modify(|newest| *newest = seen.max(*newest)).or_insert(seen);
+            self.note_followed(other, admitted(&last.deps, other).min(last.clock), origin);
         }
+    }
+
+    /// `last` is a local stream's last dropped record. A reader passes the remote entries that it had admitted, and those
+    /// may have followed local ones that another lane still has. Up to the region's own `horizon`, it passes both.
+    pub fn note_dropped_admissions(
+        &mut self,
+        last: &StreamState,
+        began: &PerOrigin<Stamp>,
+        horizon: &PerOrigin<Stamp>,
+    ) {
+        for (other, epoch) in last.deps.iter() {
+            let passed = admitted(&last.deps, other);
+            if horizon[other].epoch() < epoch && passed <= began[other] {
+                // A cause has a lower stamp than its effect.
+                self.note_followed(last.clock.origin(), last.clock.min(passed), other);
+            }
+        }
+    }
+
+    fn note_followed(&mut self, origin: Origin, newest: Stamp, by: Origin) {
+        let known = self.followed.entry(origin).or_insert((newest, by));
+        *known = (newest, by).max(*known);
     }
 
     pub fn note_missed(&mut self, missed: Vec<SharedCutoff>) {

@@ -405,7 +405,7 @@ impl Pass {
                 self.find_cutoffs.iter().for_each(|find| find.skip_expired(&mut self.bookmark));
             }
             if let (Some(find), Some(holes)) = (self.find_cutoffs.take(), &mut self.holes) {
-                holes.note_missed(find.missed);
+                find.note_holes(&self.bookmark.began, holes);
             }
             has_news = true;
             if !before.covers(&self.bookmark) {

@@ -86,7 +86,7 @@ impl Head {
     /// region has one of its shards. Otherwise its client is told to retry.
     fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
         let append = &pending.append;
-        let forged = is_stamp_unknown || !ctx.setup.layout.has_lane(append.floor().lane());
+        let forged = is_stamp_unknown || append.floor().lane().0 > ctx.setup.layout.max_lanes();
         if forged
             && self.unknown_stamp(ctx.now, append) == Some(append.floor())
             && matches!(pending.lookup(&self.builder), DedupStatus::New | DedupStatus::KeyReused(_))

@@ -245,9 +245,17 @@ impl Head {
         match message {
             HeadMessage::ClockQuery { from, admissions, unknown } => {
                 self.send_clock_update(ctx, log, from, admissions);
+                // A lane speaks for its own stamps. Only the epoch lane knows that no split has added another.
+                let is_unissued = match unknown.lane() {
+                    lane if lane == self.lane => unknown > self.builder.clock.newest(),
+                    lane => {
+                        self.lane == ctx.setup.layout.epoch_lane()
+                            && !ctx.setup.layout.has_lane(lane)
+                            && !self.builder.layout().has_lane(lane)
+                    }
+                };
                 // A deposed head would deny its successor's stamps, so a denial waits for a commit.
-                if unknown.lane() == self.lane && unknown > self.builder.clock.newest() && self.has_room(ctx)
-                {
+                if is_unissued && self.has_room(ctx) {
                     self.builder.on_commit(OnCommit::SendStampUnknown(from, unknown));
                 }
             }

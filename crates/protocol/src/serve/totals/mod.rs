@@ -223,6 +223,8 @@ fn begin(
         erased,
         dropped,
         expired: cutoffs.of_retention(shard).min(erased),
+        cutoff: cutoffs.of(shard),
+        newest,
         next,
         goal,
         total: total.entries,
