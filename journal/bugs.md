@@ -565,7 +565,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4185](bug-4185-a-numbered-shard-takes-another-regions-offset.md) | critical | fixed | A numbered shard takes another region's offset |
 | [4186](bug-4186-asking-for-the-last-records-of-a-short-partition-failed.md) | high | fixed | Asking for the last records of a short partition failed |
 | [4200](bug-4200-a-bare-prefix-was-given-its-whole-frame.md) | low | fixed | A bare prefix was given its whole frame |
-| [4320](bug-4320-remains-skips-an-entry-that-offsets-count.md) | low | **open** | After a restore, a read of what remains can skip an entry that offsets still count as kept |
+| [4320](bug-4320-remains-skips-an-entry-that-offsets-count.md) | low | fixed | After a restore, a read of what remains could skip an entry that offsets still counted as kept |
 | [4340](bug-4340-deletions-held-back-the-backup.md) | medium | fixed | Deletions held back the backup |
 | [4341](bug-4341-replays-downloaded-their-neighbours.md) | medium | fixed | A replay downloaded its neighbours' entries |
 | [4342](bug-4342-reads-on-the-disks-queued-for-the-bucket.md) | medium | fixed | Reads of what the disks had queued for the bucket |
@@ -582,6 +582,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4485](bug-4485-a-real-stamp-of-a-new-lane-was-called-forged.md) | low | fixed | A real stamp of a new lane was called forged |
 | [4486](bug-4486-a-rewrite-deleted-an-object-that-still-held-records.md) | critical | fixed | A rewrite deleted an object that still held earlier records |
 | [4487](bug-4487-a-reader-skipped-entries-when-a-raise-met-a-deletion.md) | high | fixed | A reader skipped entries when a raise met a deletion |
+| [4500](bug-4500-oldest-passed-an-entry-that-had-lost-its-admission.md) | medium | fixed | In a restored region, `oldest` passed an entry that had lost its admission |
+| [4501](bug-4501-a-head-refused-a-stamp-of-a-lane-it-had-not-heard-of.md) | low | fixed | A head refused a real stamp of a lane that it had not heard of |
+| [4502](bug-4502-links-called-a-stamp-of-a-new-lane-unknown.md) | low | fixed | `links` and `offset_of` called a real stamp of a new lane unknown |
+| [4503](bug-4503-a-context-lost-its-causes-on-a-new-lane.md) | low | fixed | A context lost its causes on a new lane |
+| [4504](bug-4504-a-bookmark-from-a-missing-lane-waited.md) | low | fixed | A bookmark from a lane that the region lacks waited until its timeout |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 
 <!-- end -->

@@ -214,7 +214,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | A join waits for another region's backlog |
 | [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
-| [4320](bug-4320-remains-skips-an-entry-that-offsets-count.md) | low | After a restore, a read of what remains can skip an entry that offsets still count as kept |
 | [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | A restore refuses a place that was read after a power cut |
 | [4471](bug-4471-small-records-are-compacted-before-their-trim.md) | low | Small records are compacted shortly before their trim |
 
