@@ -1,6 +1,6 @@
 # Kafka's connections move between threads
 
-2027-01-08. Status: in use. Code: `crates/kafka/src/balance.rs`.
+2027-01-08. Status: in use. Code: `crates/gateway/src/balance.rs`.
 
 **The problem.** A node had one thread for Kafka's clients. By its costs in [400](400-a-kafka-replay-in-large-pages.md) and [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md), that would be full at two million records a second, or at 12,000 small requests.
 

@@ -268,6 +268,10 @@ Older entries use earlier words:
 | 320 | [320: A group reads several topics, in classes of shards](320-a-group-reads-several-topics.md) | In use |
 | 321 | [321: A reset begins a generation, and a skip is a record of its own](321-steering-a-group.md) | In use |
 | 322 | [322: A batch's idempotency key becomes a key for each lane](322-a-batch-has-a-key-for-each-lane.md) | In use |
+| 810 | [What thin clients need of HTTP](810-what-thin-clients-need-of-http.md) | In use |
+| 811 | [Reading only one key's entries](811-reading-one-key.md) | In use |
+| 812 | [Thousands of followers over HTTP](812-thousands-of-http-followers.md) | In use |
+| 813 | [HTTP's connections move between threads](813-http-connections-move-between-threads.md) | In use |
 | 323 | [323: The next topic of a deleted one's name has another id](323-a-deleted-topics-successor-has-another-id.md) | In use |
 | 324 | [324: A state machine's updates share their reads](324-updates-share-their-reads.md) | In use |
 | 325 | [325: A large group has a leader, whose digests spare the others its log](325-a-large-group-has-a-leader.md) | In use |

@@ -6,9 +6,6 @@
 
 **The cause.** A read by key is a read of the key's shards, and `last` counted all of their entries. The caller could not filter its way to the right one.
 
-**The fix.** `Session::read` refuses that start if any of its sets is a key, so every interface does.
-
-**What was not chosen.** The client could search backwards for the key. That may download a whole shard for a key that was never written, and would still miss a transfer that carries its other key.
-The refusal can go once nodes filter by key.
+**The fix.** That start was first refused for a key. It now implies [the filter by key](811-reading-one-key.md), in `Session::read`, and so in every interface.
 
 **The test.** `the_last_entries_of_a_key_are_never_another_keys`, and planted 4103.

@@ -112,7 +112,8 @@ class TopicKey:
     """A key of a topic. It will do wherever a shard does, but for a trim.
 
     An append goes to the key's shard in its own region. A read takes every shard that can have the key from any region,
-    with the other keys' entries that those have. It is no number: comparing, hashing or converting it raises TypeError.
+    with the other keys' entries that those have, unless it has `only=True`.
+    It is no number: comparing, hashing or converting it raises TypeError.
     """
 
     def __int__(self) -> int: ...
@@ -204,7 +205,7 @@ class Session:
         guard: object,
         unless_changed: str | None,
     ) -> Task[Pending]: ...
-    def read(self, shards: _Shards, start: str | None, last: int | None, follow: bool) -> Task[Reader]: ...
+    def read(self, shards: _Shards, start: str | None, last: int | None, follow: bool, only: bool) -> Task[Reader]: ...
     def join_group(
         self, name: str, topics: list[Topic], start: str | None, follow: bool, max_idle: float, order: str | None
     ) -> Task[Member]: ...

@@ -14,7 +14,7 @@ from weakref import WeakKeyDictionary
 
 from . import _base
 from ._base import Data, GroupStatus, Guards, Headers, Output, Path, Shards, Start, State, Tags, TopicSize
-from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
+from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic, TopicKey
 from .errors import SennitError
 
 __all__ = [
@@ -184,10 +184,21 @@ class Session(_base.Session):
         return Pending(ready[0] if (ready := task.peek()) else await _finish(task))
 
     async def read(
-        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+        self,
+        shards: Shards,
+        *,
+        start: Start | None = None,
+        last: int | None = None,
+        follow: bool = False,
+        only: bool = False,
     ) -> Reader:
         """Replays shards and topics, to their end or for ever. For `start` and `last`, see `sennit.Session.read`."""
-        return Reader(await _finish(self._native.read(shards, _base.start_text(start), last, follow)))
+        return Reader(await _finish(self._native.read(shards, _base.start_text(start), last, follow, only)))
+
+    async def latest(self, key: TopicKey) -> Entry | None:
+        """The last entry that named this key, or None if there has never been one. See `sennit.Session.latest`."""
+        with await self.read(key, last=1, only=True) as reader:
+            return await anext(reader, None)
 
     async def join_group(
         self,
@@ -273,10 +284,16 @@ class Writer(_base.Writer):
         return Pending(await _finish(self._native.submit(number, shards, data, key, _base.pairs(headers))))
 
     async def read(
-        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+        self,
+        shards: Shards,
+        *,
+        start: Start | None = None,
+        last: int | None = None,
+        follow: bool = False,
+        only: bool = False,
     ) -> Reader:
         """Reads as a session does. The writer's later appends come after what it gets."""
-        return await self.session().read(shards, start=start, last=last, follow=follow)
+        return await self.session().read(shards, start=start, last=last, follow=follow, only=only)
 
     def session(self) -> Session:
         """The session that shares this writer's context. Its own appends are not numbered or fenced."""

@@ -8,7 +8,7 @@ from typing import Literal
 
 from . import _base
 from ._base import Data, GroupStatus, Guards, Headers, Output, Path, Shards, Start, State, Tags, TopicSize
-from ._native import Entry, Snapshot, Stamp, Topic
+from ._native import Entry, Snapshot, Stamp, Topic, TopicKey
 from .errors import SennitError
 
 
@@ -174,17 +174,33 @@ class Session(_base.Session):
         return Pending(task.wait())
 
     def read(
-        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+        self,
+        shards: Shards,
+        *,
+        start: Start | None = None,
+        last: int | None = None,
+        follow: bool = False,
+        only: bool = False,
     ) -> Reader:
         """Replays shards, merged in the region's order, to their present end or with `follow` for ever.
 
         `start` is "beginning", "oldest", "end", the Stamp of the first entry, a datetime, or the bookmark of an
-        earlier reader of the same shards. In its place, `last` starts with the last so many entries,
-        and is refused in a read by key.
+        earlier reader of the same shards. In its place, `last` starts with the last so many entries.
         "beginning", the default, raises Trimmed if retention has dropped any entries; "oldest" takes what is left.
         It raises Trimmed too if that has holes, as it may in a region that was added or restored; "remains" does not.
+
+        A key stands for its shards, with all of their entries. With `only` or `last`, a read of keys gives just the
+        entries that named one of them, atomic ones included.
         """
-        return Reader(self._native.read(shards, _base.start_text(start), last, follow).wait())
+        return Reader(self._native.read(shards, _base.start_text(start), last, follow, only).wait())
+
+    def latest(self, key: TopicKey) -> Entry | None:
+        """The last entry that named this key, or None if there has never been one.
+
+        It searches back from the end, and raises ReadError if it comes to what is trimmed, or has gone too far.
+        """
+        with self.read(key, last=1, only=True) as reader:
+            return next(reader, None)
 
     def join_group(
         self,
@@ -290,10 +306,16 @@ class Writer(_base.Writer):
         return Pending(self._native.submit(number, shards, data, key, _base.pairs(headers)).wait())
 
     def read(
-        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+        self,
+        shards: Shards,
+        *,
+        start: Start | None = None,
+        last: int | None = None,
+        follow: bool = False,
+        only: bool = False,
     ) -> Reader:
         """Reads as a session does. The writer's later appends come after what it gets."""
-        return self.session().read(shards, start=start, last=last, follow=follow)
+        return self.session().read(shards, start=start, last=last, follow=follow, only=only)
 
     def session(self) -> Session:
         """The session that shares this writer's context. Its own appends are not numbered or fenced."""

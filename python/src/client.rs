@@ -218,7 +218,7 @@ impl Session {
         })
     }
 
-    fn read(&self, shards: Shards, start: Option<&str>, last: Option<i64>, follow: bool) -> PyResult<Task> {
+    fn read(&self, shards: Shards, start: Option<&str>, last: Option<i64>, follow: bool, only: bool) -> PyResult<Task> {
         let start = match (start, last.map(u64::try_from)) {
             (start, None) => start
                 .unwrap_or("beginning")
@@ -230,7 +230,11 @@ impl Session {
         let (session, threads, until) =
             (self.0.clone(), self.1, if follow { Until::Forever } else { Until::End });
         threads.task(async move {
-            let reader = session.read(shards.0, start, until).await.map_err(error::from_read)?;
+            let reader = match only {
+                true => session.read_only(shards.0, start, until).await,
+                false => session.read(shards.0, start, until).await,
+            };
+            let reader = reader.map_err(error::from_read)?;
             Ok(Reader::new(reader, session.client().clone(), threads))
         })
     }

@@ -61,8 +61,8 @@ def test_nothing_that_is_asked_of_a_key_is_dropped(client, shard):
         session.append(bank, "x", headers={"sennit.update": "@ann"})
     with pytest.raises(sennit.Refused, match="does not belong"):
         session.append(bob, "x", key="ann")
-    with pytest.raises(sennit.ReadError, match="other keys"):
-        session.read(ann, last=1)
+    with pytest.raises(sennit.ReadError, match="keys and no shard"):
+        session.read([ann, bank.shard(0)], last=1)
 
     reader = session.read(bank)
     assert list(reader) == []
@@ -80,3 +80,14 @@ def test_only_the_folder_of_dev_has_a_default_region(cluster, tmp_path):
     with pytest.raises(sennit.ConnectError, match="name the one to use: east, far"):
         sennit.connect(copy)
     assert [sennit.connect(copy, region="far").region, cluster.connect().region] == ["far", "east"]
+
+
+def test_a_read_of_only_a_key_has_its_transfers_and_no_other_keys_entries(client, shard):
+    session, bank = client.session(), client.create_topic(f"only-{shard}", 1)
+    ann, bob = bank.key("ann"), bank.key("bob")
+    session.append(bank, "ann opens", key="ann")
+    session.append([bob, ann], "bob pays ann", key="bob")
+    session.append(bob, "bob leaves")
+    assert [entry.data for entry in session.read(ann, only=True)] == [b"ann opens", b"bob pays ann"]
+    assert session.latest(ann).data == b"bob pays ann"
+    assert session.latest(bank.key("cy")) is None

@@ -392,9 +392,17 @@ pub enum ReadError {
     #[error("the topic is lax, so a key's entries may be on any shard; read the whole topic")]
     LaxKeys,
     #[error(
-        "a read by key gives other keys' entries too, so its last entries may not be that key's; start earlier, and keep the entries that you want"
+        "a read of only some keys' entries, or of their last entries, takes 1 to 256 keys and no shard or whole topic"
     )]
-    LastOfKey,
+    NotKeys,
+    #[error(
+        "the key has too few entries in the last {limit_bytes} bytes of its shards; read its entries from the beginning, or from a time"
+    )]
+    TooFarBack { limit_bytes: u64 },
+    #[error(
+        "the atomic entry {0} is from before release 0.7, and does not say which keys it named; start after it, or read the key's whole shard"
+    )]
+    UnrecordedKeys(Stamp),
     #[error("the token does not grant reading these shards")]
     Forbidden,
     #[error("the nodes no longer accept the token; get a new one")]

@@ -5,11 +5,16 @@
 //! ```
 //!
 //! Every entry with a shard of a topic has this form, which costs one byte if it has no metadata. On numbered
-//! shards alone the payload is the data. A [`RichEntry`] has a second form of metadata.
+//! shards alone the payload is the data. A [`RichEntry`] has a second form of metadata. An entry that named other keys than
+//! its own begins with [a list of them](sennit_wire::split_named_keys).
 
 use std::borrow::Cow;
 
-use sennit_wire::{Malformed, RESERVED_HEADER_PREFIX, ShardSet, Shards, put_varint, take_number, take_slice};
+use sennit_wire::{
+    KeyName, Malformed, RESERVED_HEADER_PREFIX, ShardSet, Shards, encode_named_keys, put_varint,
+    split_named_keys, take_number, take_slice,
+};
+use smallvec::SmallVec;
 
 pub use crate::limits::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
 use crate::machine::{Destination, Destinations};
@@ -171,12 +176,37 @@ impl<'a> Addressed<'a> {
         sets: impl IntoIterator<Item = impl Into<ShardSet>>,
         entry: &'a impl AsEntry,
     ) -> Result<Self, BadEntry> {
+        let mut sets = sets.into_iter().map(Into::into);
+        match (sets.next(), sets.next()) {
+            (Some(set @ (ShardSet::One(_) | ShardSet::Topic { .. })), None) => {
+                Self::without_list([set], entry)
+            }
+            (first, second) => {
+                Self::with_any_list(first.into_iter().chain(second).chain(sets).collect(), entry)
+            }
+        }
+    }
+
+    fn with_any_list(sets: SmallVec<[ShardSet; 3]>, entry: &'a impl AsEntry) -> Result<Self, BadEntry> {
+        let mut addressed = Self::without_list(sets.iter().copied(), entry)?;
+        let list = list_named_keys(&sets, entry.routing_key());
+        if !list.is_empty() {
+            addressed.payload = [&list[..], &addressed.payload].concat().into();
+        }
+        Ok(addressed)
+    }
+
+    #[inline]
+    fn without_list(
+        sets: impl IntoIterator<Item = ShardSet>,
+        entry: &'a impl AsEntry,
+    ) -> Result<Self, BadEntry> {
         let (mut is_by_id, mut names_key) = (false, false);
         let note = |set: &ShardSet| {
             is_by_id |= matches!(set, ShardSet::One(shard) if shard.topic().is_some());
             names_key |= matches!(set, ShardSet::Key(_));
         };
-        let shards = choose_destinations(sets.into_iter().map(Into::into).inspect(note), entry);
+        let shards = choose_destinations(sets.into_iter().inspect(note), entry);
         let key_to_check = entry.routing_key().filter(|_| is_by_id || names_key);
         let has_topic = shards.iter().any(|it| it.shard.topic().is_some());
         if let Some(rich) = entry.as_rich() {
@@ -195,6 +225,22 @@ impl<'a> Addressed<'a> {
         };
         Ok(Self { shards, payload, is_by_id, key_to_check })
     }
+}
+
+/// What goes before the entry's payload. It is empty if the entry is sent to no topic twice, nor by any other key than its own.
+pub(crate) fn list_named_keys(sets: &[ShardSet], own_key: Option<&[u8]>) -> Vec<u8> {
+    let topic_of = |set: &ShardSet| set.range().0.topic();
+    if sets.iter().all(|set| topic_of(set).is_none()) {
+        return Vec::new();
+    }
+    let own = own_key.map(KeyName::of);
+    let name_in = |set: &ShardSet| if let ShardSet::Key(key) = set { Some(key.hashes.name()) } else { own };
+    let mut topics = SmallVec::<[_; 3]>::from_iter(sets.iter().filter_map(topic_of));
+    topics.sort_unstable();
+    if topics.is_sorted_by(|one, next| one < next) && sets.iter().all(|set| name_in(set) == own) {
+        return Vec::new();
+    }
+    encode_named_keys(sets.iter().filter_map(|set| topic_of(set).zip(name_in(set))).collect())
 }
 
 /// The shards that an append of the entry goes to. Without a key its data stands in, so that a repeat agrees.
@@ -221,7 +267,8 @@ pub(crate) fn choose_destinations(
 
 /// Splits the payload of a topic's entry into its encoded metadata and its data.
 #[inline]
-pub(crate) fn split_payload(mut payload: &[u8]) -> Result<(&[u8], &[u8]), Malformed> {
+pub(crate) fn split_payload(payload: &[u8]) -> Result<(&[u8], &[u8]), Malformed> {
+    let mut payload = split_named_keys(payload).1;
     let length = take_number(&mut payload)?;
     Ok((take_slice(&mut payload, length)?, payload))
 }

@@ -397,16 +397,30 @@ impl Client {
 
     /// Puts this key of each whole topic in the place of that topic. It fails if there is none.
     pub async fn narrow_to_key(&self, sets: &mut [ShardSet], key: &[u8]) -> Result<(), TopicError> {
-        let mut outcome = Err(TopicError::BadList(Malformed("a key needs a whole topic to be read from")));
+        sets.copy_from_slice(&self.narrow_to_keys(sets.to_vec(), &[key]).await?);
+        Ok(())
+    }
+
+    /// The same, for several keys.
+    pub async fn narrow_to_keys(
+        &self,
+        sets: Vec<ShardSet>,
+        keys: &[impl AsRef<[u8]>],
+    ) -> Result<Vec<ShardSet>, TopicError> {
+        if !sets.iter().any(|set| matches!(set, ShardSet::Topic { .. })) {
+            return Err(TopicError::BadList(Malformed("a key needs a whole topic to be read from")));
+        }
+        let mut narrowed = Vec::new();
         for set in sets {
-            if let ShardSet::Topic { id, .. } = *set {
-                let topic = self.shared().run(FindTopics::one(id)).await?.pop();
-                *set =
-                    topic.ok_or_else(|| TopicError::Unknown(self.shard_name(id.shard(0))))?.key(key).into();
-                outcome = Ok(());
+            match set {
+                ShardSet::Topic { id, .. } => {
+                    let topic = self.topic_with_id(id).await?;
+                    narrowed.extend(keys.iter().map(|key| ShardSet::from(topic.key(key))));
+                }
+                other => narrowed.push(other),
             }
         }
-        outcome
+        Ok(narrowed)
     }
 
     /// A topic that was settled before a restore may have been created again since, with more shards. So unless the

@@ -10,11 +10,13 @@
 //! | Connections, with a bound on those that have yet to authenticate | [`accept`] |
 //! | Bounds on what callers hold, shared fairly among tokens | [`Pool`] |
 //! | Its thread's time, shared likewise | [`take_turns`] |
+//! | More threads while one is too few | [`Balancer`] |
 //! | Each token's quotas | [`Meter`] |
 //! | To know which requests may have been given up | [`Stalls`] |
 //! | To withdraw the appends of a caller that has gone | [`Departure`] |
 //! | An SDK client for each token | [`Clients`] |
 
+mod balance;
 mod clients;
 mod departure;
 mod descriptors;
@@ -25,6 +27,7 @@ mod pool;
 mod stalls;
 mod turns;
 
+pub use balance::{Balancer, Loads};
 pub use clients::Clients;
 pub use departure::Departure;
 pub use descriptors::{file_limit, has_files_to_spare};

@@ -22,6 +22,8 @@ pub struct Pool {
     /// Whether the last request found too little idle. It can be read without the lock.
     is_exhausted: AtomicBool,
     released: Notify,
+    /// Each that waits in [`Self::acquire`] has a clone.
+    waiters: Arc<()>,
     metrics: PoolMetrics,
 }
 
@@ -64,8 +66,8 @@ struct Grant {
 
 impl Pool {
     pub fn new(capacity: usize, metrics: PoolMetrics) -> Arc<Self> {
-        let (state, is_exhausted, released) = Default::default();
-        Arc::new(Self { capacity, state, is_exhausted, released, metrics })
+        let (state, is_exhausted, released, waiters) = Default::default();
+        Arc::new(Self { capacity, state, is_exhausted, released, waiters, metrics })
     }
 
     pub fn used(&self) -> usize {
@@ -74,6 +76,10 @@ impl Pool {
 
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted.load(Ordering::Relaxed)
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        Arc::strong_count(&self.waiters) > 1
     }
 
     /// An amount above the whole capacity takes all of it.
@@ -116,11 +122,13 @@ impl Pool {
     pub async fn acquire(self: &Arc<Self>, holder: &Holder, amount: usize) -> Permit {
         // The lock is skipped while nobody waits, so that threads do not queue for idle capacity.
         if !self.is_exhausted()
+            && !self.has_waiters()
             && let Some(permit) = self.try_acquire(holder, amount)
         {
             return permit;
         }
         let queue = self.state.lock().queues.entry(holder.principal).or_default().clone();
+        let _counted = self.waiters.clone();
         let _first = queue.lock().await;
         loop {
             let released = self.released.notified();

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::caller::HttpCaller;
 use crate::fields::{parse_key, parse_metadata};
 use crate::problem::Problem;
-use crate::repeated::{Repeated, parse_flag};
+use crate::repeated::{Repeated, parse_value};
 use crate::terms::{Target, parse_keys};
 use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
@@ -51,8 +51,13 @@ pub async fn append(
         )?;
         let (own_key, keys) = parse_keys(keys, &keys_on)?;
         let [tags, guards] = [tags, guards].map(|names| names.into_iter().map(String::into_bytes).collect());
-        let terms =
-            TermsInput { keys, tag_keys: parse_flag("tag_keys", tag_keys)?, tags, guards, unless_changed };
+        let terms = TermsInput {
+            keys,
+            tag_keys: parse_value("tag_keys", &tag_keys)?.unwrap_or(false),
+            tags,
+            guards,
+            unless_changed,
+        };
         let key = key.map(parse_key).transpose()?.map(|(BatchKey::Checked(key) | BatchKey::Unique(key))| key);
         let metadata = parse_metadata(own_key, &entry_headers, &headers)?;
         let session = caller.session(&contexts).await?;

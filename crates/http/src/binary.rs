@@ -5,24 +5,42 @@
 //! entry    any optional fields, and then its data
 //! ```
 
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::time::SystemTime;
+
 use axum::http::{HeaderMap, HeaderName};
 use sennit::json::{OtherKey, TermsInput};
-use sennit::{AsEntry, RichEntry};
+use sennit::{AsEntry, Client, Entry, Origin, RichEntry, Shard};
 
 pub const MEDIA_TYPE: &str = "application/vnd.sennit.fields";
 
-pub const DATA: u8 = 1;
-pub const NULL_DATA: u8 = 2;
-pub const KEY: u8 = 3;
-pub const HEADER_NAME: u8 = 4;
-pub const HEADER_VALUE: u8 = 5;
-pub const TIMESTAMP: u8 = 6;
+const DATA: u8 = 1;
+const NULL_DATA: u8 = 2;
+const KEY: u8 = 3;
+const HEADER_NAME: u8 = 4;
+const HEADER_VALUE: u8 = 5;
+const TIMESTAMP: u8 = 6;
 const OTHER_KEY: u8 = 7;
 const OTHER_TOPIC: u8 = 8;
 const TAG_KEYS: u8 = 9;
 const TAG: u8 = 10;
 const GUARD: u8 = 11;
 const UNLESS_CHANGED: u8 = 12;
+const STAMP: u8 = 16;
+const TIME: u8 = 17;
+const ORIGIN: u8 = 18;
+const SHARDS: u8 = 19;
+const STARTS_ANEW: u8 = 20;
+pub const CONTEXT: u8 = 32;
+pub const AT_END: u8 = 33;
+pub const BOOKMARK: u8 = 34;
+pub const PROBLEM: u8 = 35;
+pub const BATCH: u8 = 36;
+pub const STANDING_BY: u8 = 37;
+
+/// A stream remembers this many names of shards. Atomic entries may bring it any number.
+const MAX_NAMES: usize = 1024;
 
 /// The size of a field's kind and length.
 pub const PREFIX_BYTES: usize = 5;
@@ -103,5 +121,64 @@ pub fn take_entry<'a>(
             // It might be a condition, so it cannot be skipped.
             _ => return Err("a field is of a kind that no append takes"),
         }
+    }
+}
+
+#[inline]
+pub fn put_field(out: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
+    let [a, b, c, d] = (bytes.len() as u32).to_be_bytes();
+    out.extend_from_slice(&[kind, a, b, c, d]);
+    out.extend_from_slice(bytes);
+}
+
+#[inline]
+fn put_field_with(out: &mut Vec<u8>, kind: u8, write: impl FnOnce(&mut Vec<u8>)) {
+    put_field(out, kind, &[]);
+    let start = out.len();
+    write(out);
+    let length = (out.len() - start) as u32;
+    out[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Writes entries that were read. It remembers names, since the client gives those only under its lock.
+#[derive(Default)]
+pub struct EntryWriter {
+    regions: BTreeMap<Origin, String>,
+    shards: BTreeMap<Shard, String>,
+}
+
+impl EntryWriter {
+    pub fn knows_names_of(&self, entry: &Entry) -> bool {
+        entry.shards().iter().all(|shard| self.shards.contains_key(shard))
+    }
+
+    pub fn write(&mut self, out: &mut Vec<u8>, client: &Client, entry: &Entry) {
+        if self.shards.len() > MAX_NAMES {
+            self.shards.clear();
+        }
+        put_field_with(out, STAMP, |out| write!(out, "{}", entry.stamp).expect("a vector takes all"));
+        let time_ms = entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+        put_field(out, TIME, &(time_ms as i64).to_be_bytes());
+        let region = self.regions.entry(entry.origin()).or_insert_with(|| client.region_name(entry.origin()));
+        put_field(out, ORIGIN, region.as_bytes());
+        put_field_with(out, SHARDS, |out| {
+            for (place, &shard) in entry.shards().iter().enumerate() {
+                out.extend((place > 0).then_some(b','));
+                out.extend_from_slice(
+                    self.shards.entry(shard).or_insert_with(|| client.shard_name(shard)).as_bytes(),
+                );
+            }
+        });
+        if entry.starts_anew() {
+            put_field(out, STARTS_ANEW, &[]);
+        }
+        let RichEntry { key, data, timestamp_ms, headers } = entry.to_rich();
+        key.into_iter().for_each(|key| put_field(out, KEY, key));
+        for (name, value) in headers {
+            put_field(out, HEADER_NAME, name);
+            value.into_iter().for_each(|value| put_field(out, HEADER_VALUE, value));
+        }
+        timestamp_ms.into_iter().for_each(|ms| put_field(out, TIMESTAMP, &ms.to_be_bytes()));
+        put_field(out, if data.is_some() { DATA } else { NULL_DATA }, data.unwrap_or_default());
     }
 }

@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use crate::HttpState;
 use crate::problem::Problem;
 use crate::read::page_body;
+use crate::threads::{self, ThreadState};
 use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
 
 /// How far each reader fetches ahead.
@@ -43,6 +44,12 @@ pub const TEXT_EXPANSION: usize = 128;
 /// The memory that a request may take for each shard that it names, beyond those of one topic.
 const SHARD_BYTES: usize = 512;
 
+/// The memory of a follower that keeps up, or whose caller takes nothing: its connection, and its reader or two pieces.
+pub const FOLLOWER_BYTES: usize = 160 << 10;
+/// It covers so many shards, and each further one adds this much.
+const FREE_FOLLOWED_SHARDS: usize = 64;
+const FOLLOWED_SHARD_BYTES: usize = 128;
+
 /// An answer no longer than this waits for its caller without a permit. The limit on connections bounds those.
 const SMALL_ANSWER_BYTES: u64 = 256 << 10;
 
@@ -50,6 +57,7 @@ const SMALL_ANSWER_BYTES: u64 = 256 << 10;
 pub fn adjust(options: ClientOptions) -> ClientOptions {
     options.timeout(HTTP_REQUEST_TIMEOUT).tune(|tuning| {
         tuning.reader_bytes = READER_BYTES;
+        tuning.filters_tails_itself = true;
         // Each request brings its own context, and nobody could tell this client to connect again.
         tuning.stops_on_rollback = false;
     })
@@ -68,6 +76,8 @@ pub struct HttpCaller {
     /// That of the request's connection.
     pace: Arc<Pace>,
     received_at: Instant,
+    /// The one that it was received on.
+    thread: usize,
 }
 
 impl HttpCaller {
@@ -91,21 +101,26 @@ impl HttpCaller {
             topics: Arc::default(),
             pace: pace.clone(),
             received_at: Instant::now(),
+            thread: threads::current(),
         })
+    }
+
+    fn thread(&self) -> &ThreadState {
+        &self.state.threads[self.thread]
     }
 
     /// Has the session's appends withdrawn once the departure is dropped, as it is with its handler if the caller hangs up.
     pub fn attend(&self, session: Session) -> (Session, Departure) {
         let departure = Departure::default();
         (
-            session.on_behalf_of(departure.caller(&self.state.stalls, self.received_at, Instant::now())),
+            session.on_behalf_of(departure.caller(&self.thread().stalls, self.received_at, Instant::now())),
             departure,
         )
     }
 
     /// Fails if the request may have waited through a stall of this node, and so may have been given up.
     pub fn check_fresh(&self) -> Result<(), Problem> {
-        match self.state.stalls.may_have_held(self.received_at) {
+        match self.thread().stalls.may_have_held(self.received_at) {
             true => Err(Problem::unavailable("this node has just stalled, so the request may be an old one")),
             false => Ok(()),
         }
@@ -116,16 +131,28 @@ impl HttpCaller {
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {
-        Ok(self.state.clients.get(&self.credentials).await?)
+        Ok(self.thread().clients.get(&self.credentials).await?)
     }
 
     pub fn forget_client(&self) {
-        self.state.clients.forget(&self.authorization().fingerprint);
+        self.thread().clients.forget(&self.authorization().fingerprint);
     }
 
     /// Counts the request as a reader, because it has a reader's buffers or as large an answer.
     pub fn reader_permit(&self) -> Result<Permit, Problem> {
         self.state.readers.try_acquire(&self.holder, 1).ok_or_else(Problem::crowded)
+    }
+
+    /// Counts the request as a follower of these shards.
+    pub fn follower_permit(&self, sets: &[ShardSet]) -> Result<Permit, Problem> {
+        let bytes = FOLLOWER_BYTES
+            + self.count_shards(sets).saturating_sub(FREE_FOLLOWED_SHARDS) * FOLLOWED_SHARD_BYTES;
+        self.state.followers.try_acquire(&self.holder, bytes).ok_or_else(Problem::crowded)
+    }
+
+    fn count_shards(&self, sets: &[ShardSet]) -> usize {
+        let origins = self.state.host.cluster().regions.len() as u8;
+        sets.iter().map(|set| set.possible_shards(origins).count()).sum()
     }
 
     /// A session for this request alone, which has seen all that these lists of contexts have. Look names up only after this,
@@ -218,8 +245,7 @@ impl HttpCaller {
 
     /// Takes room for a reader or a trim of these shards. It does not wait, since the list is in memory already.
     pub fn reserve_shards(&self, sets: &[ShardSet]) -> Result<(), Problem> {
-        let origins = self.state.host.cluster().regions.len() as u8;
-        let count: usize = sets.iter().map(|set| set.possible_shards(origins).count()).sum();
+        let count = self.count_shards(sets);
         if count > MAX_TOPIC_SHARDS as usize {
             let bytes = (count - MAX_TOPIC_SHARDS as usize) * SHARD_BYTES;
             let permit = self.state.bodies.try_acquire(&self.holder, bytes).ok_or_else(Problem::crowded)?;

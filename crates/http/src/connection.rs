@@ -1,9 +1,9 @@
 //! How long a connection lives: until it has idled, or until its node leaves.
 
-use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::pending;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::http::Request;
 use axum::response::Response;
@@ -30,14 +30,15 @@ pub async fn run(
     server.timer(TokioTimer::new()).header_read_timeout(HTTP_IDLE_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     // A page must not be copied out of the buffer that holds its permits.
     server.writev(true);
-    let has_asked = Cell::new(false);
-    let service = service_fn(|request| {
-        has_asked.set(true);
+    let has_asked = AtomicBool::new(false);
+    let asked = &has_asked;
+    let service = service_fn(move |request| {
+        asked.store(true, Ordering::Relaxed);
         service.call(request)
     });
     let silence = async {
         sleep(HTTP_CALLER_TIMEOUT).await;
-        if has_asked.get() {
+        if has_asked.load(Ordering::Relaxed) {
             pending().await
         }
     };

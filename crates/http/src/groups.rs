@@ -9,7 +9,7 @@ use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use futures::StreamExt;
@@ -28,6 +28,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::append;
+use crate::binary::{self, EntryWriter, put_field};
 use crate::caller::HttpCaller;
 use crate::fields::parse_metadata;
 use crate::problem::Problem;
@@ -283,6 +284,7 @@ pub async fn read(
     caller: HttpCaller,
     name: GroupPath<(String, String)>,
     parameters: GroupQuery<GroupReadRequest>,
+    headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let limit = parameters?.limit.unwrap_or(DEFAULT_BATCH_ENTRIES);
     if !(1..=MAX_BATCH_ENTRIES).contains(&limit) {
@@ -303,9 +305,17 @@ pub async fn read(
     for entry in &entries {
         client.learn_names(entry.shards()).await.ok();
     }
-    let entries: Vec<_> = entries.iter().map(|entry| EntryJson::new(&client, entry)).collect();
     let context = hosted.session.context().to_string();
     let standing_by = standing_by(&hosted.member);
+    if binary::is_named_by(&headers, ACCEPT) {
+        let (mut writer, mut out) = (EntryWriter::default(), Vec::new());
+        entries.iter().for_each(|entry| writer.write(&mut out, &client, entry));
+        put_field(&mut out, binary::CONTEXT, context.as_bytes());
+        standing_by.iter().for_each(|why| put_field(&mut out, binary::STANDING_BY, why.as_bytes()));
+        put_field(&mut out, binary::BATCH, hosted.batch.to_string().as_bytes());
+        return Ok(([(CONTENT_TYPE, binary::MEDIA_TYPE)], read::page_body(out, memory)));
+    }
+    let entries: Vec<_> = entries.iter().map(|entry| EntryJson::new(&client, entry)).collect();
     let json =
         json!({ "batch": hosted.batch, "entries": entries, "context": context, "standing_by": standing_by })
             .to_string()

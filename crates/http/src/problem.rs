@@ -107,6 +107,10 @@ impl Problem {
         )
     }
 
+    pub fn is_retryable(&self) -> bool {
+        self.retryable
+    }
+
     pub fn of_unknown_outcome(self) -> Self {
         Self { outcome: Some(ProblemOutcome::Unknown), retryable: false, ..self }
     }
@@ -309,9 +313,11 @@ impl From<ReadError> for Problem {
             | ReadError::ForeignOffset(_)
             | ReadError::MisplacedOffset
             | ReadError::LaxKeys
-            | ReadError::LastOfKey
+            | ReadError::NotKeys
             | ReadError::Uncounted(_)
             | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+            ReadError::TooFarBack { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too_far_back"),
+            ReadError::UnrecordedKeys(_) => (StatusCode::UNPROCESSABLE_ENTITY, "unrecorded_keys"),
             ReadError::Deleted(_) => (StatusCode::GONE, "deleted"),
             ReadError::Trimmed { .. } | ReadError::Holes { .. } => (StatusCode::GONE, "trimmed"),
             ReadError::Damaged { .. } => (StatusCode::BAD_GATEWAY, "damaged"),

@@ -1,6 +1,7 @@
 //! Query parameters that may be given several times, which a derived parser would refuse.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, de};
 
@@ -25,10 +26,14 @@ impl Repeated {
 }
 
 /// For a field beside a flattened one, which is given only text.
-pub fn parse_flag(name: &str, value: Option<String>) -> Result<bool, Problem> {
-    let parse =
-        |text: String| text.parse().map_err(|_| Problem::bad_request(format!("{name} is true or false")));
-    value.map_or(Ok(false), parse)
+pub fn parse_value<T: FromStr<Err: fmt::Display>>(
+    name: &str,
+    text: &Option<String>,
+) -> Result<Option<T>, Problem> {
+    text.as_deref()
+        .map(str::parse)
+        .transpose()
+        .map_err(|error| Problem::bad_request(format!("{name}: {error}")))
 }
 
 impl<'de> Deserialize<'de> for Repeated {

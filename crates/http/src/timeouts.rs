@@ -33,3 +33,13 @@ pub const CONSOLE_GROUPS_CACHE_AGE: Duration = Duration::from_secs(3);
 pub const CONSOLE_TAIL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often what a token holds is checked for having outlived it.
 pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A stream that has had nothing to send for this long shows that its node is alive.
+pub const STREAM_QUIET_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a binary stream's status waits for its reader to open. A later failure comes in its body.
+pub const STREAM_HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A stream counts as behind for this long after it opens, or fills a piece.
+pub const STREAM_BEHIND_TIME: Duration = Duration::from_millis(200);
+/// How long a stream that is behind keeps its buffer, while others wait for one.
+pub const STREAM_TURN: Duration = Duration::from_secs(2);
+/// A stream whose caller has taken nothing for this long loses its reader.
+pub const STREAM_BLOCKED_TIME: Duration = Duration::from_secs(1);

@@ -11,7 +11,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::FutureExt;
 use futures::future::{Abortable, Pending, abortable, pending, ready, try_join3};
 use kafka_protocol::messages::ApiKey;
-use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls, Traffic};
+use sennit_gateway::{
+    Balancer, Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls, Traffic,
+};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -19,7 +21,6 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use crate::api::{self, Arrival};
-use crate::balance::Balancer;
 use crate::bounds::Budget;
 use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
@@ -121,7 +122,8 @@ impl Connection {
         Ok(Self { socket, address, prefix: None, credentials, holder, eviction, unacknowledged, _permit })
     }
 
-    /// Serves it until it ends, or has been passed to another thread.
+    /// Serves it until it ends, or has been passed to another thread. It moves only when all of its requests have been
+    /// answered, so it is as if it had called another broker.
     pub async fn serve(mut self, thread: Rc<Thread>) {
         match self.serve_here(&thread).await {
             Ok(Move { to, prefix }) => {

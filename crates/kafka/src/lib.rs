@@ -27,13 +27,11 @@
 //! | `group` | How do consumers share partitions, and keep their places? |
 //! | `sasl` | Which token does a caller have? |
 //! | `api` | Which requests are understood, and who handles each? |
-//! | `balance` | Which thread serves a connection? |
 //! | `connection` | In what order are a connection's requests handled and answered? |
 
 mod admin;
 mod api;
 mod atomic;
-mod balance;
 mod base_offset;
 mod batch;
 mod bounds;
@@ -71,11 +69,10 @@ use std::net::TcpListener;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use sennit_gateway::{Clients, Host, accept};
+use sennit_gateway::{Balancer, Clients, Host, Loads, accept};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
-use self::balance::{Balancer, Loads};
 use self::broker::Broker;
 pub use self::broker::Options;
 use self::connection::{Connection, Thread};

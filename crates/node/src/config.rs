@@ -36,6 +36,8 @@ pub struct NodeConfig {
     pub threads: Option<usize>,
     /// The most client connections. By default 50,000, or what the limit on open files allows.
     pub max_clients: Option<usize>,
+    /// The most followers over HTTP, each of which may take 160 KiB. By default 8,192, or a quarter of the limit on open files.
+    pub max_followers: Option<usize>,
     /// The [tokens file](crate::TokensFile). Without one, any client may do anything.
     pub tokens: Option<PathBuf>,
     /// Set by `sennit dev` alone: its socket, to which the console passes requests for faults.
@@ -140,6 +142,9 @@ impl NodeConfig {
         }
         if self.max_clients.is_some_and(|clients| !(1..=10_000_000).contains(&clients)) {
             return Err("max_clients must be from 1 to 10000000".into());
+        }
+        if self.max_followers.is_some_and(|followers| !(1..=1_000_000).contains(&followers)) {
+            return Err("max_followers must be from 1 to 1000000".into());
         }
         match (&cluster.authority, &self.tls) {
             (Some(_), None) => {

@@ -157,10 +157,13 @@ impl Node {
         let max_clients = config.max_clients.unwrap_or_else(room_for_clients);
         node.spawn_async("acceptor", None, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async(sennit_http::THREAD_NAME, None, move |shared| {
-                let leaving = shared.leaving.subscribe();
-                sennit_http::serve(shared, listener, config.http_hosts, leaving)
-            })?;
+            let (aliases, max_followers) = (config.http_hosts, config.max_followers);
+            let options = sennit_http::Options { aliases, max_followers, threads: usual_threads().max(2) };
+            for thread in
+                sennit_http::threads(node.shared.clone(), listener, options, node.shared.leaving.subscribe())
+            {
+                node.spawn_async(sennit_http::THREAD_NAME, None, |_| thread.serve())?;
+            }
         }
         if let Some(listener) = kafka_listener {
             let shared = node.shared.clone();

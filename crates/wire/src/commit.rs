@@ -1,11 +1,11 @@
-//! The only part of an entry's metadata that servers read: the header that a group's commit or a state machine's update adds.
+//! A part of an entry's metadata that servers read: the header that a group's commit or a state machine's update adds.
 //!
 //! Neither counts against the size of an entry. A commit is on its result's shards and on the group's log. The log gets the
 //! header alone, so the result goes when its own topic lets it go. See journal/bug-1606 and bug-1760.
 
 use bytes::Bytes;
 
-use crate::{Shard, put_varint, take_number, take_slice, take_varint};
+use crate::{Shard, put_varint, split_named_keys, take_number, take_slice, take_varint, without_named_keys};
 
 /// The header that makes an entry a commit. Its value is `MEMBER@LOG GENERATION BOOKMARK`, where the first two are a
 /// member's id and a shard in hexadecimal. Commits from before release 0.5 have no `@LOG`.
@@ -35,7 +35,8 @@ struct LastHeader<'a> {
 }
 
 impl<'a> LastHeader<'a> {
-    fn of(mut payload: &'a [u8]) -> Option<Self> {
+    fn of(payload: &'a [u8]) -> Option<Self> {
+        let mut payload = split_named_keys(payload).1;
         let sized = |length: usize, prefix: usize| length + prefix.max(1).ilog2() as usize / 7 + 1;
         let take_field = |metadata: &mut &'a [u8]| {
             let prefix: usize = take_number(metadata).ok()?;
@@ -73,8 +74,14 @@ pub(crate) fn charged_bytes(shards: &[Shard], payload: &[u8]) -> usize {
     LastHeader::of(payload)
         .filter(|last| [COMMIT_HEADER, UPDATE_HEADER].map(str::as_bytes).contains(&last.name))
         .filter(|_| shards.iter().any(|shard| shard.topic().is_some()))
-        .map_or(payload.len(), |last| last.bytes_without)
+        .map_or(without_named_keys(shards, payload).len(), |last| last.bytes_without)
         .clamp(payload.len().saturating_sub(MAX_FREE_BYTES), payload.len())
+}
+
+/// The same for an entry that is appended to one shard, of which only the list of its keys is free.
+#[cold]
+pub(crate) fn charged_bytes_alone(shard: Shard, payload: &[u8]) -> usize {
+    without_named_keys(&[shard], payload).len().max(payload.len().saturating_sub(MAX_FREE_BYTES))
 }
 
 /// An entry's last header, if that is a commit to a log among its shards.

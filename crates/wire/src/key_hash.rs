@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Wire, checksum};
+use crate::{KeyName, Wire, checksum};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
 pub enum KeyHash {
@@ -36,11 +36,15 @@ impl fmt::Display for KeyHash {
 
 /// A key under each hash, for when the lookup that will place it is not yet known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyHashes([u32; 2]);
+pub struct KeyHashes([u32; 2], KeyName);
 
 impl KeyHashes {
     pub fn of(key: &[u8]) -> Self {
-        Self([KeyHash::Crc32c, KeyHash::Murmur2].map(|hash| hash.of(key)))
+        Self([KeyHash::Crc32c, KeyHash::Murmur2].map(|hash| hash.of(key)), KeyName::of(key))
+    }
+
+    pub fn name(self) -> KeyName {
+        self.1
     }
 
     pub fn by(self, hash: KeyHash) -> u32 {

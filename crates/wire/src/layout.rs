@@ -387,7 +387,9 @@ impl Layout {
     pub fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
         if shard.0 >= self.shards.into() && shard.topic().is_none() {
             Err(Refusal::UnknownShard(shard))
-        } else if data.len() > self.max_entry_bytes as usize {
+        } else if data.len() > self.max_entry_bytes as usize
+            && crate::commit::charged_bytes_alone(shard, data) > self.max_entry_bytes as usize
+        {
             Err(Refusal::TooLarge { limit_bytes: self.max_entry_bytes.into() })
         } else {
             Ok(())
@@ -405,7 +407,7 @@ impl Layout {
         if !has_few_enough || !ascending.is_sorted_by(|a, b| a < b) {
             return Err(Refusal::BadShardList);
         }
-        let charged = &data[..crate::commit::charged_bytes(ascending, data)];
+        let charged = &data[data.len() - crate::commit::charged_bytes(ascending, data)..];
         ascending.iter().try_for_each(|shard| self.check_entry(*shard, charged))
     }
 }

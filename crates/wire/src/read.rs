@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use crate::{
-    EpochVector, Index, Layout, NodeId, OpenReservation, Position, Shard, Stamp, Stream, StreamState, Wire,
-    watermark,
+    EpochVector, Index, KeyFilter, Layout, NodeId, OpenReservation, Position, Shard, Stamp, Stream,
+    StreamState, Wire, watermark,
 };
 
 /// Where in a stream to begin: at the first record that meets all three conditions.
@@ -85,6 +85,8 @@ pub struct Read {
     pub id: ReadId,
     pub stream: Stream,
     pub selection: Selection,
+    /// The replica [narrows](KeyFilter::narrow) each page to these.
+    pub keys: KeyFilter,
     pub seek: Seek,
     /// The furthest record of the stream that the reader has been sent, or zero.
     pub seen: Position,
@@ -119,6 +121,8 @@ pub struct Page {
     pub fragments: Vec<Bytes>,
     /// How much they grow as their chunks are expanded.
     pub saved_bytes: u64,
+    /// The plain size of what a [filter](Read::keys) has left out.
+    pub omitted_bytes: u32,
     /// If the seek fell among trimmed records, the dependencies of the last of them.
     pub trimmed_deps: Option<EpochVector>,
     /// Whether the replica had nothing further that the region has admitted, and that the read wants.
@@ -137,8 +141,9 @@ impl Page {
     }
 
     /// Its size once its chunks are expanded. Windows and limits count this, so that they bound a reader's memory.
+    /// It includes what a filter has left out, so they bound the replica's work too.
     pub fn plain_bytes(&self) -> usize {
-        crate::compression::plain_bytes(self.bytes(), self.saved_bytes)
+        crate::compression::plain_bytes(self.bytes(), self.saved_bytes) + self.omitted_bytes as usize
     }
 
     /// The stamp at or below which the selection gains no entries after this page.

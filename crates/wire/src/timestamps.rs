@@ -44,7 +44,8 @@ pub fn timestamp_leads(records: &[Record]) -> TimestampLeads {
 }
 
 /// None if it has none, or a negative one.
-fn timestamp_of(mut payload: &[u8]) -> Option<u64> {
+fn timestamp_of(payload: &[u8]) -> Option<u64> {
+    let mut payload = crate::split_named_keys(payload).1;
     let length = take_number(&mut payload).ok()?;
     let mut metadata = take_slice(&mut payload, length).ok()?;
     let flags = take_varint(&mut metadata).ok()?.checked_sub(SECOND_FORM)?;

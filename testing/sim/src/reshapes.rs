@@ -192,10 +192,12 @@ impl Program {
         let (session, mut next, mut start) =
             (self.client.session(), self.note(self.id % KEYS), Start::Beginning);
         while self.rest(6).await {
-            let Ok(mut reader) = session.read([self.topic.key(next.key())], start.clone(), Until::End).await
-            else {
-                continue;
+            let key = [self.topic.key(next.key())];
+            let opened = match next.number % 2 {
+                0 => session.read(key, start.clone(), Until::End).await,
+                _ => session.read_only(key, start.clone(), Until::End).await,
             };
+            let Ok(mut reader) = opened else { continue };
             while let Some(Ok(entry)) = reader.next().await {
                 next.number += KEYS * u32::from(Note::of(&entry).program == self.id);
             }

@@ -3,7 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes};
-use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp, is_hidden_header};
+use sennit_wire::{
+    AtomicHeader, KeyFilter, KeyMatch, Origin, PerOrigin, Shard, Shards, Stamp, is_hidden_header,
+    split_named_keys,
+};
 
 use crate::rich_entry::Decoded;
 use crate::{RichEntry, metadata};
@@ -31,6 +34,8 @@ enum EntryDetails {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct BoxedDetails {
     shards: Shards,
+    /// The front of its payload, if that lists the keys that it named. Few do.
+    named_keys: Option<Box<[u8]>>,
     metadata: Bytes,
     starts_anew: bool,
 }
@@ -66,16 +71,21 @@ impl Entry {
 
     /// A payload that is not in a topic's form is given whole, so that no writer can stop a topic's readers.
     fn unpack(&mut self, shards: Shards) {
-        let mut encoded = Bytes::new();
+        let (mut encoded, mut named_keys) = (Bytes::new(), None);
         if shards.iter().any(|shard| shard.topic().is_some())
             && let Ok((metadata, data)) = metadata::split_payload(&self.data)
         {
+            named_keys = Some(split_named_keys(&self.data).0).filter(|list| !list.is_empty()).map(Box::from);
             encoded = self.data.slice_ref(metadata);
             self.data.advance(self.data.len() - data.len());
         }
-        if shards.len() > 1 || !encoded.is_empty() {
-            self.details =
-                EntryDetails::Boxed(Box::new(BoxedDetails { shards, metadata: encoded, starts_anew: false }));
+        if shards.len() > 1 || !encoded.is_empty() || named_keys.is_some() {
+            self.details = EntryDetails::Boxed(Box::new(BoxedDetails {
+                shards,
+                named_keys,
+                metadata: encoded,
+                starts_anew: false,
+            }));
         }
     }
 
@@ -99,10 +109,24 @@ impl Entry {
     }
 
     pub(in crate::machine) fn set_starts_anew(&mut self, starts_anew: bool) {
-        if starts_anew != self.starts_anew() {
-            let (shards, metadata) = (self.shards().into(), Bytes::copy_from_slice(self.metadata()));
-            self.details = EntryDetails::Boxed(Box::new(BoxedDetails { shards, metadata, starts_anew }));
+        match &mut self.details {
+            EntryDetails::Boxed(details) => details.starts_anew = starts_anew,
+            EntryDetails::Plain(_) if !starts_anew => {}
+            EntryDetails::Plain(shard) => {
+                let (shards, metadata) = (Shards::from_slice(&[*shard]), Bytes::new());
+                let details = BoxedDetails { shards, named_keys: None, metadata, starts_anew };
+                self.details = EntryDetails::Boxed(Box::new(details));
+            }
         }
+    }
+
+    pub(in crate::machine) fn matches(&self, keys: &KeyFilter) -> KeyMatch {
+        let list = if let EntryDetails::Boxed(details) = &self.details {
+            details.named_keys.as_deref()
+        } else {
+            None
+        };
+        keys.judge(self.shards(), list.unwrap_or_default(), self.key())
     }
 
     /// All the shards that it was appended to, ascending, whether or not they are being read.

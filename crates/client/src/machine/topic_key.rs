@@ -8,7 +8,8 @@ use sennit_wire::{Shard, ShardSet};
 /// What [`Topic::key`](crate::Topic::key) gives. It will do wherever a shard does, but for a trim.
 ///
 /// An append goes to the key's shard in its own region. A read takes every shard that can have the key from any region,
-/// with the other keys' entries that those have. It is no number, and cannot be compared or hashed.
+/// with the other keys' entries that those have, which [`read_only`](crate::Session::read_only) leaves out.
+/// It is no number, and cannot be compared or hashed.
 #[derive(Clone, Copy, Debug)]
 pub struct TopicKey(pub(crate) sennit_wire::PlacedKey);
 

@@ -278,7 +278,7 @@ impl FindTrimmed {
             if shards.len() > MAX_SHARDS_TO_FIND {
                 return Err(ReadError::TooManyShards);
             }
-            self.lanes = Scope(shards).lanes(ctx.view)?;
+            self.lanes = Scope(shards, sennit_wire::KeyFilter::NONE).lanes(ctx.view)?;
         }
         let Some(cutoffs) = self.find.poll(ctx, &self.lanes)? else { return Ok(None) };
         skip_cutoffs(&mut self.trimmed, cutoffs);

@@ -29,6 +29,11 @@ pub struct Tuning {
     pub min_window_bytes: usize,
     /// How long a reader waits for a lane that holds up its merge, before it asks that lane to advance its clock.
     pub patience: Duration,
+    /// How much of its shards a search for a key's last entries may look through, before it fails.
+    pub key_search_bytes: u64,
+    /// Whether followers by key that have caught up share the client's subscriptions, which spares the nodes a read for each
+    /// (journal/811). It is off because those bring every key's entries. Turn it on in a gateway.
+    pub filters_tails_itself: bool,
     /// Whether the client times its short waits to the microsecond, so that what follows a barrier is in time for a
     /// node's next group commit (journal/312). It is off because it takes a file descriptor. Turn it on in a gateway.
     pub has_precise_timer: bool,
@@ -51,6 +56,8 @@ impl Default for Tuning {
             page_bytes: 512 << 10,
             min_window_bytes: 128 << 10,
             patience: Duration::from_millis(1),
+            key_search_bytes: 512 << 20,
+            filters_tails_itself: false,
             has_precise_timer: false,
             stops_on_rollback: true,
         }

@@ -3,7 +3,7 @@
 use reqwest::Method;
 use sennit::{
     AppendError, BadConditions, BadEntry, Client, ClientOptions, Conditions, ConnectError, NewEntry,
-    NewTopic, Origin, ReadError, Refused, RichEntry, Run, ShardSet, Stamp, Start, Until,
+    NewTopic, Origin, Refused, RichEntry, Run, ShardSet, Stamp, Start, Until,
 };
 use sennit_node::provision::CLUSTER_FILE;
 use sennit_wire::{Bookmark, BookmarkPart};
@@ -157,12 +157,16 @@ async fn the_last_entries_of_a_key_are_never_another_keys() {
     for key in ["ann", "bob"] {
         session.append(&balances, NewEntry::new("10").key(key)).await.unwrap();
     }
-    for path in ["read", "follow"] {
-        let refusal = complaint(port.get(&format!("/v1/{path}?topic=balances&key=ann&last=1"))).await;
-        assert!(refusal.contains("other keys' entries"), "{refusal}");
+    for (query, due) in
+        [("key=ann&last=1", &["ann"][..]), ("key=ann&only=true", &["ann"]), ("key=cy&last=1", &[])]
+    {
+        let page = success(port.get(&format!("/v1/read?topic=balances&{query}"))).await;
+        assert_eq!(Vec::from_iter(page["entries"].as_array().unwrap().iter().map(|it| &it["key"])), due);
     }
-    let read = session.read([balances.key("ann")], Start::Last(1), Until::End).await;
-    assert_eq!(read.err(), Some(ReadError::LastOfKey));
+    let mut reader = session.read([balances.key("ann")], Start::Last(1), Until::End).await.unwrap();
+    assert_eq!(reader.next().await.unwrap().unwrap().key(), Some(&b"ann"[..]));
+    assert_eq!(reader.next().await, None);
+    assert!(complaint(port.get("/v1/read?topic=balances&only=true")).await.contains("keys"));
     assert_eq!(success(port.get("/v1/read?topic=balances&last=1")).await["entries"][0]["key"], "bob");
 }
 

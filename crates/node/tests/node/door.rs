@@ -27,6 +27,7 @@ pub fn read_all(cursor: u64) -> Request {
         window_bytes: 0,
         until: Stamp::MAX,
         is_tailing: false,
+        keys: sennit_wire::KeyFilter::NONE,
     }))
 }
 

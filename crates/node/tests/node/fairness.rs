@@ -14,6 +14,7 @@ use crate::http::{Port, success};
 use crate::raw::Raw;
 
 const MIB: usize = 1 << 20;
+const MAX_FOLLOWERS: usize = 600;
 
 /// A node, and a token with these grants that is about to misbehave.
 async fn node_and_hog(append: &str, read: &str) -> (Fixture, String) {
@@ -22,6 +23,7 @@ async fn node_and_hog(append: &str, read: &str) -> (Fixture, String) {
     setrlimit(Resource::Nofile, Rlimit { current: Some(maximum), ..limit }).unwrap();
     let fixture = Fixture::secure(&[("east", 1)]);
     fixture.configure("east-1", |config| config.max_clients = Some(400));
+    fixture.configure("east-1", |config| config.max_followers = Some(MAX_FOLLOWERS));
     // It is then no broker. One would take a connection of its own after 10 s.
     let address = &fixture.cluster.regions[0].nodes[0].address;
     fixture.configure("east-1", |config| config.listen = Some(address.clone()));
@@ -39,7 +41,7 @@ async fn assert_others_are_served(fixture: &Fixture) {
     success(port().get("/healthz")).await;
 }
 
-async fn metric(fixture: &Fixture, name: &str, pool: &str) -> usize {
+pub async fn metric(fixture: &Fixture, name: &str, pool: &str) -> usize {
     let answer = Port::of(fixture, "east-1", &fixture.admin).get("/metrics").send().await.unwrap();
     let page = answer.error_for_status().unwrap().text().await.unwrap();
     let line = page.lines().find(|line| line.starts_with(name) && line.contains(&format!("\"{pool}\"")));
@@ -80,11 +82,12 @@ async fn idle_http_connections_give_way_and_metrics_stay_reachable() {
 }
 
 #[tokio::test]
-async fn followers_may_have_every_read_slot_until_another_token_wants_one() {
+async fn followers_may_have_every_place_until_another_token_wants_one() {
     let (fixture, hog) = node_and_hog("none", "all").await;
     let held = hold_until_refused(&fixture, &hog, "GET /v1/follow?shards=0").await;
-    assert_eq!(held.len(), 256);
+    assert_eq!(held.len(), MAX_FOLLOWERS);
     assert_others_are_served(&fixture).await;
+    assert_eq!(Raw::http(&fixture, &fixture.admin, "GET /v1/follow?shards=0", 0).await.status().await, 200);
 }
 
 /// A bookmark in a URL takes over a hundred times its length in memory, and a topic's name stands for 1,024 shards.
@@ -114,14 +117,10 @@ async fn a_member_that_gives_way_to_another_token_leaves_its_group() {
     let port = Port::of(&fixture, "east-1", &hog);
     success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
     // It is the newest that gives way, so the member must have the last slot.
-    let follow = async |_| {
-        let mut raw = Raw::http(&fixture, &hog, "GET /v1/follow?shards=0", 0).await;
-        assert_eq!(raw.status().await, 200);
-        raw
-    };
-    let mut held = Vec::new();
+    let join =
+        |_| success(port.request(Method::POST, "/v1/groups/other/members?topic=orders&max_idle_ms=300000"));
     for _ in 0..5 {
-        held.extend(join_all((0..51).map(follow)).await);
+        join_all((0..51).map(join)).await;
     }
     success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders&max_idle_ms=300000")).await;
     let admin = Port::of(&fixture, "east-1", &fixture.admin);
@@ -291,5 +290,7 @@ async fn a_follower_that_does_not_read_is_closed_when_its_token_is_revoked() {
     eventually(async || metric(&fixture, "sennit_pool_used", "http_body_bytes").await > 0).await;
     fixture.revoke("hog");
     eventually(async || metric(&fixture, "sennit_pool_used", "http_connections").await <= 1).await;
-    eventually(async || metric(&fixture, "sennit_pool_used", "http_readers").await == 0).await;
+    for pool in ["http_follower_bytes", "http_stream_buffers", "http_body_bytes"] {
+        eventually(async || metric(&fixture, "sennit_pool_used", pool).await == 0).await;
+    }
 }

@@ -13,6 +13,7 @@ mod groups;
 mod http;
 mod http_fields;
 mod http_keys;
+mod http_streams;
 mod links;
 mod moved_nodes;
 mod offsets;

@@ -60,6 +60,7 @@ fn read(selection: Selection) -> Request {
         window_bytes: 0,
         until: Stamp::MAX,
         is_tailing: false,
+        keys: sennit_wire::KeyFilter::NONE,
     }))
 }
 

@@ -154,5 +154,6 @@ pub fn read(lane: u16, selection: Selection) -> Request {
         window_bytes: 0,
         until: Stamp::MAX,
         is_tailing: false,
+        keys: sennit_wire::KeyFilter::NONE,
     }))
 }

@@ -85,10 +85,15 @@ impl Program {
     }
 
     async fn read_restlessly(mut self, set: ShardSet) {
-        let mut start = Start::Beginning;
+        let (mut start, mut is_filtered) = (Start::Beginning, false);
         loop {
             self.rest(10).await;
-            let mut reader = match self.client.session().read([set], start.clone(), Until::Forever).await {
+            is_filtered = matches!(set, ShardSet::Key(_)) && !is_filtered;
+            let opened = match is_filtered {
+                true => self.client.session().read_only([set], start.clone(), Until::Forever).await,
+                false => self.client.session().read([set], start.clone(), Until::Forever).await,
+            };
+            let mut reader = match opened {
                 Err(error) if error.is_retryable() => continue,
                 opened => opened.expect("a reader's own bookmark is sound"),
             };
@@ -101,7 +106,10 @@ impl Program {
                     let (notes, is_key) =
                         (&mut self.books.borrow_mut().restless, matches!(set, ShardSet::Key(_)));
                     let got = if is_key { &mut notes.of_key } else { &mut notes.of_topic };
-                    let wanted = entries.iter().map(Note::of).filter(|note| !is_key || note.key() == KEY);
+                    let wanted = entries
+                        .iter()
+                        .map(Note::of)
+                        .filter(|note| !is_key || is_filtered || note.key() == KEY);
                     got.entry(self.client.origin()).or_default().extend(wanted);
                 }
                 if matches!(batch, Some(None)) {

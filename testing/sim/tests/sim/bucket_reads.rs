@@ -43,7 +43,7 @@ pub fn count(world: &mut World, process: &Process, topic: &Topic, start: Start) 
 }
 
 /// One lane, most of whose history is evicted.
-fn evicted_world() -> (World, Process, Topic) {
+pub fn evicted_world() -> (World, Process, Topic) {
     let mut shape = Shape::of(&[3], 1, 1);
     (shape.storage.has_bucket, shape.storage.local_bytes) = (true, Some(512 << 10));
     (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(SECOND / 10), 0);

@@ -39,6 +39,7 @@ mod history_faults;
 mod idle;
 mod joining;
 mod kept;
+mod key_reads;
 mod keyed_batches;
 mod keys;
 mod large_entries;

@@ -9,12 +9,14 @@ use super::log::{COMMIT_HEADER, MemberId};
 use super::places::StartId;
 use super::{AppendState, Delivered, MemberCore, MemberState, PLAN_TAG, poll_append};
 use crate::machine::{ClientCore, Conditions, Destination, Destinations};
-use crate::metadata::choose_destinations;
+use crate::metadata::{choose_destinations, list_named_keys};
 use crate::{AppendError, AsEntry, BadEntry, GroupError, RichEntry};
 
 #[derive(Default, PartialEq)]
 pub(super) struct CommitResult {
     shards: Destinations,
+    /// What goes before its payload.
+    named_keys: Vec<u8>,
     entry: RichEntry<Vec<u8>>,
     mistake: Option<BadEntry>,
 }
@@ -99,7 +101,8 @@ impl MemberCore {
             start: Some(self.stored_row().start()),
             place,
         };
-        result.entry.clone().with_header(COMMIT_HEADER, &commit.format(self.log_shard)).encode()
+        let entry = result.entry.clone().with_header(COMMIT_HEADER, &commit.format(self.log_shard));
+        [&result.named_keys[..], &entry.encode()].concat()
     }
 
     /// The stamp of the commit that was begun, or None if there was nothing to store.
@@ -184,9 +187,10 @@ impl MemberCore {
 
 impl CommitResult {
     fn new(client: &ClientCore, sets: Vec<ShardSet>, entry: &impl AsEntry) -> Self {
+        let named_keys = list_named_keys(&sets, entry.routing_key());
         let (copy, shards) = (RichEntry::copy_of(entry), choose_destinations(sets, entry));
         let misplaced = entry.routing_key().and_then(|key| client.check_key(&shards, key).err());
         let mistake = copy.as_ref().err().copied().or(misplaced);
-        Self { shards, entry: copy.unwrap_or_default(), mistake }
+        Self { shards, named_keys, entry: copy.unwrap_or_default(), mistake }
     }
 }

@@ -238,6 +238,7 @@ impl AdmissionCursor {
             window_bytes: 0,
             until: near_end.unwrap_or(Stamp::MAX),
             is_tailing: true,
+            keys: sennit_wire::KeyFilter::NONE,
         });
         self.is_asking = true;
         self.first_read.get_or_insert((self.awaited, ctx.now));

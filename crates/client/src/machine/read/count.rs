@@ -243,6 +243,7 @@ impl CountEntries {
             window_bytes: 0,
             until: Stamp::MAX,
             is_tailing: true,
+            keys: sennit_wire::KeyFilter::NONE,
         });
         self.scans.push((call, scan));
     }

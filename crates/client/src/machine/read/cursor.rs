@@ -20,8 +20,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Damage, Epoch, Index, NodeId, Page, Position, RateWindow, Read, Seek, Selection, Shard, Stamp,
-    Stream, Time, watermark,
+    Anchor, Damage, Epoch, Index, KeyFilter, NodeId, Page, Position, RateWindow, Read, Seek, Selection,
+    Shard, Stamp, Stream, Time, watermark,
 };
 
 use super::buffer::{Buffer, Filter, PageOrigin};
@@ -70,6 +70,9 @@ struct LookAhead {
 pub struct Cursor {
     pub stream: Stream,
     pub selection: Selection,
+    pub keys: KeyFilter,
+    /// The plain size of its pages so far, before any filter.
+    pub scanned_bytes: u64,
     pub call: CallId,
     pub buffer: Buffer,
     /// Every wanted entry at or below this has been fetched.
@@ -123,6 +126,8 @@ impl Cursor {
         Self {
             stream,
             selection,
+            keys: KeyFilter::NONE,
+            scanned_bytes: 0,
             call: ctx.add_cursor(stream.lane),
             buffer: Buffer::default(),
             watermark: start,
@@ -256,6 +261,7 @@ impl Cursor {
         (self.has_answered, self.is_at_end) = (true, page.at_end);
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.received.record(now, page.plain_bytes() as u64);
+        self.scanned_bytes += page.plain_bytes() as u64;
         self.lease.iter_mut().for_each(|lease| lease.record_page(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() || self.buffer.gap.is_some() {
@@ -339,6 +345,7 @@ impl Cursor {
             && self.joining.is_empty()
             && self.buffer.gap.is_none();
         if is_keeping_up
+            && (self.keys.is_empty() || ctx.view.tuning.filters_tails_itself)
             && self.is_at_end
             && self.has_answered
             && self.index == self.seen.index
@@ -457,7 +464,7 @@ impl Cursor {
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);
-        let (is_tailing, until) = (self.first_end.is_some(), self.until());
+        let (is_tailing, until, keys) = (self.first_end.is_some(), self.until(), self.keys.clone());
         ctx.read(self.call, |id| Read {
             id,
             stream,
@@ -469,6 +476,7 @@ impl Cursor {
             max_bytes,
             window_bytes,
             is_tailing,
+            keys,
         });
         self.lease = Some(ReadLease::new(ctx.now, need, until, window_bytes));
     }

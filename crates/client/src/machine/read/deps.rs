@@ -49,6 +49,7 @@ impl FindDeps {
             window_bytes: 0,
             until: Stamp::MAX,
             is_tailing: true,
+            keys: sennit_wire::KeyFilter::NONE,
         });
     }
 }

@@ -50,6 +50,7 @@ impl FindLandmark {
             window_bytes: 0,
             until: Stamp::MAX,
             is_tailing: true,
+            keys: sennit_wire::KeyFilter::NONE,
         });
     }
 }

@@ -352,7 +352,7 @@ fn open_cursor(ctx: &mut OpContext, groups: &[&Group], origin: Origin, limit_byt
             limit_bytes,
         ),
     };
-    cursor.last = last;
+    (cursor.last, cursor.keys) = (last, groups[0].keys.clone());
     Some(cursor)
 }
 

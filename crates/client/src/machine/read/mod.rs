@@ -31,7 +31,7 @@ mod stamps;
 
 use std::task::Poll;
 
-use sennit_wire::{Bookmark, ShardSet, Time};
+use sennit_wire::{Bookmark, KeyFilter, KeyMatch, ShardSet, Time};
 
 pub use self::count::{CountEntries, Counted};
 pub(super) use self::cutoffs::{FindCutoffs, skip_cutoffs};
@@ -56,6 +56,11 @@ impl OpenReader {
     pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
         Self(OpenPass::new(session, shards, start, until))
     }
+
+    /// Has the reader give only the entries that named these keys. Its shards must be all that can have them.
+    pub fn only(self, keys: KeyFilter) -> Self {
+        Self(self.0.only(keys))
+    }
 }
 
 impl Operation for OpenReader {
@@ -79,11 +84,13 @@ pub struct ReaderCore {
     pass: Pass,
     /// The next pass, while it is being opened at this one's bookmark.
     next: Option<Box<PendingOp<OpenPass>>>,
+    /// It has passed over an entry at which the order starts anew, so it does that at the next.
+    starts_anew: bool,
 }
 
 impl ReaderCore {
     fn of(pass: Pass) -> Self {
-        Self { pass, next: None }
+        Self { pass, next: None, starts_anew: false }
     }
 
     pub fn mailbox(&self) -> Mailbox {
@@ -127,20 +134,50 @@ impl ReaderCore {
     /// not [retryable](ReadError::is_retryable).
     #[inline]
     pub fn take_entry(&mut self) -> Option<Result<Entry, ReadError>> {
-        self.pass.take_entry()
+        let entry = self.pass.take_entry();
+        self.pass_other_keys();
+        entry
+    }
+
+    /// Takes and drops entries until the next is one of the filter's, so the bookmark moves past them as past any other.
+    /// Returns whether there were any. This follows all that can put another entry in front.
+    #[inline]
+    fn pass_other_keys(&mut self) -> bool {
+        let (pass, mut has_passed) = (&mut self.pass, false);
+        while !pass.scope.1.is_empty()
+            && let Some(next) = pass.ready.front_mut()
+        {
+            self.starts_anew |= next.starts_anew();
+            match next.matches(&pass.scope.1) {
+                KeyMatch::Yes => {
+                    next.set_starts_anew(std::mem::take(&mut self.starts_anew));
+                    break;
+                }
+                KeyMatch::No => has_passed = pass.take_entry().is_some(),
+                KeyMatch::Unrecorded => {
+                    pass.ending = Some(Err(ReadError::UnrecordedKeys(next.stamp)));
+                    pass.ready.clear();
+                }
+            }
+        }
+        has_passed
     }
 
     /// Like [`Self::take_entry`], but takes all that are ready.
     pub fn take_batch(&mut self) -> Option<Result<Vec<Entry>, ReadError>> {
-        self.pass.take_batch()
+        if self.pass.scope.1.is_empty() { self.pass.take_batch() } else { self.take_some(usize::MAX) }
     }
 
     /// Like [`Self::take_batch`], but adds at most `limit` to `entries`. It adds none at the end.
     pub(super) fn take_up_to(&mut self, limit: usize, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
-        let count = limit.min(self.pass.ready.len()).max(1);
-        (0..count)
-            .map_while(|_| self.take_entry())
-            .try_for_each(|entry| entry.map(|entry| entries.push(entry)))
+        for taken in 1.. {
+            let Some(entry) = self.take_entry() else { break };
+            entries.push(entry?);
+            if taken >= limit || self.pass.ready.is_empty() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn take_place_after_raise(&mut self) -> Option<Bookmark> {
@@ -154,14 +191,19 @@ impl ReaderCore {
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
         self.pass.merge();
+        // A merge pauses when it has many ready, and only this goes on with it.
+        while self.pass_other_keys() && !self.pass.has_output() {
+            self.pass.merge();
+        }
     }
 
     /// Takes pages from the client and asks it for more. Returns whether another merge is called for.
     pub fn exchange(&mut self, client: &mut ClientCore, now: Time) -> bool {
-        match self.pass.needs_reopening && self.pass.ending.is_none() {
+        let has_news = match self.pass.needs_reopening && self.pass.ending.is_none() {
             true => self.reopen(client, now),
             false => self.pass.exchange(client, now),
-        }
+        };
+        self.pass_other_keys() || has_news
     }
 
     /// Returns whether it is open again. A follower keeps trying for as long as that may help.
@@ -175,8 +217,9 @@ impl ReaderCore {
                     (true, None) => Start::Remains,
                     (false, _) => Start::Bookmark(pass.bookmark()),
                 };
+                let Scope(shards, keys) = pass.scope.clone();
                 let next =
-                    client.begin(now, OpenPass::new(&pass.session, pass.scope.0.clone(), start, pass.until));
+                    client.begin(now, OpenPass::new(&pass.session, shards, start, pass.until).only(keys));
                 pass.mailbox = next.mailbox();
                 Box::new(next)
             });

@@ -140,7 +140,7 @@ pub struct OpenPass {
 impl OpenPass {
     /// The shards may be in any order.
     pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
-        let scope = Scope(shards.into_iter().map(Into::into).collect());
+        let scope = Scope(shards.into_iter().map(Into::into).collect(), sennit_wire::KeyFilter::NONE);
         let beginning = BookmarkPart { shards: scope.ranges(), ..BookmarkPart::default() };
         Self {
             session: session.clone(),
@@ -158,6 +158,11 @@ impl OpenPass {
             has_progressed: false,
             began: Time::default(),
         }
+    }
+
+    pub fn only(mut self, keys: sennit_wire::KeyFilter) -> Self {
+        self.scope.1 = keys;
+        self
     }
 
     fn starts_from_end(&self) -> bool {

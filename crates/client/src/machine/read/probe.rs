@@ -55,6 +55,7 @@ impl PageProbe {
             window_bytes: 0,
             until: Stamp::MAX,
             is_tailing: max_bytes == 0,
+            keys: sennit_wire::KeyFilter::NONE,
         });
     }
 

@@ -52,6 +52,7 @@ impl Salvage {
             window_bytes: 0,
             until: Stamp::MAX,
             is_tailing: true,
+            keys: sennit_wire::KeyFilter::NONE,
         });
     }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard,
-    ShardSet, Splits, Stamp, difference, has_shard, shard_ranges, union,
+    Bookmark, BookmarkPart, KeyFilter, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges,
+    Selection, Shard, ShardSet, Splits, Stamp, difference, has_shard, shard_ranges, union,
 };
 
 use crate::ReadError;
@@ -13,13 +13,16 @@ use crate::machine::view::View;
 
 /// Until every region has heard of a topic, one of them may create it with more shards. So a reader of such
 /// a topic takes every shard that it could have, on every lane, and never misses an entry.
+///
+/// With a filter, it gives only those entries of the shards that named the filter's keys.
 #[derive(Clone)]
-pub struct Scope(pub Vec<ShardSet>);
+pub struct Scope(pub Vec<ShardSet>, pub KeyFilter);
 
 /// Some shards of one of this region's lanes, and the place that they all start from.
 pub struct Group {
     pub lane: Lane,
     pub selection: Selection,
+    pub keys: KeyFilter,
     pub start: PerOrigin<Stamp>,
 }
 
@@ -111,7 +114,12 @@ impl Scope {
             place.merge(&start);
             let own = part.shards.iter().flat_map(|range| within(&shards, *range)).copied();
             let lanes = select(view.layout, own).into_iter();
-            groups.extend(lanes.map(|(lane, selection)| Group { lane, selection, start: place }));
+            groups.extend(lanes.map(|(lane, selection)| Group {
+                lane,
+                selection,
+                keys: self.1.clone(),
+                start: place,
+            }));
         }
         groups
     }
@@ -217,7 +225,7 @@ mod tests {
             part
         });
         let bookmark = Bookmark::from_parts(id, parts).unwrap();
-        let scope = Scope(shards.iter().copied().map(ShardSet::One).collect());
+        let scope = Scope(shards.iter().copied().map(ShardSet::One).collect(), sennit_wire::KeyFilter::NONE);
         let groups = scope.groups(&view, &bookmark, PerOrigin::default());
         let wanted = shards.chunks(16).map(|shards| Selection::Only(shards.to_vec()));
         assert!(groups.into_iter().map(|group| group.selection).eq(wanted));

@@ -5,7 +5,7 @@
 //! See journal/107.
 
 use sennit_wire::{
-    Bookmark, Damage, Index, Lane, Origin, PerOrigin, Selection, Stamp, Stream, StreamState, chunks,
+    Bookmark, Damage, Index, KeyMatch, Lane, Origin, PerOrigin, Selection, Stamp, Stream, StreamState, chunks,
 };
 
 use super::cursor::Cursor;
@@ -25,6 +25,9 @@ const FIRST_STEP: Index = 4;
 
 /// Each step is at least twice the last, and up to this many times if the last had few of the entries.
 const MAX_GROWTH: u64 = 16;
+
+/// A search by key cannot tell how near it is. So once it has looked through this much, each step is only twice the last.
+const CHEAP_SEARCH_BYTES: u64 = 256 << 10;
 
 /// A stretch is given up for its later half once this much of it has been read, and is known to precede the start.
 const MAX_SURPLUS_BYTES: usize = 256 << 10;
@@ -285,14 +288,18 @@ pub struct LastSearch {
     step: Index,
     /// Some stretch reached into what is trimmed or lost, or far beyond the wanted entries, so steps now only shorten.
     has_overshot: bool,
+    /// What the stretches that have ended came to.
+    scanned_bytes: u64,
     stretch: Option<TailWindow>,
 }
 
 struct TailWindow {
     from: StreamState,
     reader: Pass,
-    /// The stamps and sizes of the last `wanted` of its entries.
-    stamps: std::collections::VecDeque<(Stamp, usize)>,
+    /// The stamps and sizes of its entries, from the first of the last `wanted` that count. One of another key has no size.
+    stamps: std::collections::VecDeque<(Stamp, Option<usize>)>,
+    /// How many of those count.
+    found: u64,
     /// The place before those, and the size of what precedes it.
     start: PerOrigin<Stamp>,
     surplus_bytes: usize,
@@ -319,6 +326,7 @@ impl LastSearch {
             index: None,
             step,
             has_overshot: false,
+            scanned_bytes: 0,
             stretch: None,
         }
     }
@@ -351,26 +359,37 @@ impl LastSearch {
         }
         let stretch = self.stretch.as_mut().expect("one has begun");
         let outcome = stretch.read(ctx, self.wanted, has_progressed);
+        let scanned_bytes =
+            self.scanned_bytes + stretch.reader.merge.cursors().map(|it| it.scanned_bytes).sum::<u64>();
+        let (is_by_key, limit_bytes) = (!self.scope.1.is_empty(), ctx.view.tuning.key_search_bytes);
+        if is_by_key && scanned_bytes > limit_bytes {
+            return Err(ReadError::TooFarBack { limit_bytes });
+        }
         if outcome.is_none() && self.step > 1 && stretch.surplus_bytes > MAX_SURPLUS_BYTES {
             ctx.cancel_all();
             (self.stretch, self.step, self.has_overshot) = (None, self.step / 2, true);
             self.ask_afresh(ctx);
         }
         let Some(outcome) = outcome else { return Ok(None) };
-        let TailWindow { from, stamps, start, mut reader, .. } = self.stretch.take().expect("one has ended");
+        let TailWindow { from, found, start, mut reader, .. } = self.stretch.take().expect("one has ended");
+        self.scanned_bytes = scanned_bytes;
         // A tombstone may stand for many entries, so the count is right only if all of them are before the start.
         let is_among_last = |it: &&mut Cursor| it.buffer.counted_tombstone > Some(start[it.stream.origin]);
         if let Some(cursor) = reader.merge.cursors().find(is_among_last).filter(|_| outcome.is_ok()) {
             return Err(trimmed(ctx, cursor.stream.origin));
         }
         match outcome {
-            Ok(()) if stamps.len() as u64 == self.wanted || from.clock == Stamp::ZERO => {
+            Ok(()) if found == self.wanted || from.clock == Stamp::ZERO => {
                 return Ok(Some(start));
             }
             Ok(()) => {
-                (self.wanted, self.counted) = (self.wanted - stamps.len() as u64, from);
+                (self.wanted, self.counted) = (self.wanted - found, from);
                 self.index = self.index.map(|index| index.saturating_sub(self.step));
-                let growth = (self.wanted / (stamps.len() as u64).max(1)).clamp(2, MAX_GROWTH);
+                let growth = match is_by_key {
+                    true if scanned_bytes < CHEAP_SEARCH_BYTES => 4,
+                    true => 2,
+                    false => (self.wanted / found.max(1)).clamp(2, MAX_GROWTH),
+                };
                 self.step = if self.has_overshot { self.step } else { self.step.saturating_mul(growth) };
             }
             Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) if self.step > 1 => {
@@ -401,7 +420,8 @@ impl LastSearch {
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
         reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
         reader.merge.cursors().for_each(|cursor| cursor.buffer.counted_tombstone = Some(Stamp::ZERO));
-        self.stretch = Some(TailWindow { from, reader, stamps: Default::default(), start, surplus_bytes: 0 });
+        self.stretch =
+            Some(TailWindow { from, reader, stamps: Default::default(), found: 0, start, surplus_bytes: 0 });
         Ok(())
     }
 }
@@ -416,12 +436,18 @@ impl TailWindow {
     ) -> Option<Result<(), ReadError>> {
         loop {
             self.reader.merge();
+            let keys = &self.reader.scope.1;
             for entry in self.reader.ready.drain(..) {
-                self.stamps.push_back((entry.stamp, entry.bytes() + size_of::<Stamp>()));
-                if self.stamps.len() as u64 > wanted {
-                    let (passed, bytes) = self.stamps.pop_front().expect("there is one too many");
+                let counts = keys.is_empty() || entry.matches(keys) != KeyMatch::No;
+                self.stamps.push_back((entry.stamp, counts.then(|| entry.bytes() + size_of::<Stamp>())));
+                self.found += u64::from(counts);
+                while let Some(&(passed, bytes)) = self.stamps.front()
+                    && self.found - u64::from(bytes.is_some()) >= wanted
+                {
+                    self.stamps.pop_front();
+                    self.found -= u64::from(bytes.is_some());
                     self.start[passed.origin()] = passed;
-                    self.surplus_bytes += bytes;
+                    self.surplus_bytes += bytes.unwrap_or(0);
                 }
             }
             // The reader has a timeout of its own.

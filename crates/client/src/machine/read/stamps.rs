@@ -42,6 +42,7 @@ impl SampleStamps {
             window_bytes: 0,
             until: self.until,
             is_tailing: true,
+            keys: sennit_wire::KeyFilter::NONE,
         });
     }
 }

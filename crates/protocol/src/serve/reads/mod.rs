@@ -57,7 +57,7 @@ impl ReadService {
         if !is_serving || ctx.setup.cluster.region(stream.origin).is_none() {
             return answer(ctx, from, read.id, ReadAnswer::Elsewhere);
         }
-        if !read.selection.fits(ctx.setup.layout) {
+        if !read.selection.fits(ctx.setup.layout) || read.keys.len() > sennit_wire::MAX_FILTER_KEYS {
             return answer(ctx, from, read.id, ReadAnswer::Forbidden);
         }
         let queue = self.queues.entry(stream).or_insert_with(|| SubscriptionIndex::new(stream));

@@ -42,10 +42,14 @@ const MAX_FEW_SHARDS: usize = 64;
 
 /// This many shards of a selection take about as much memory as the rest of a read.
 const SHARDS_PER_WEIGHT: usize = 128;
+/// And a key of its filter as much as this many shards.
+const SHARDS_PER_KEY: usize = 4;
 
 /// In the units of [`Store::scan_cost`]: what any attempt costs, and how many bytes of a page cost one more.
 const ATTEMPT_COST: usize = 16;
 const BYTES_PER_COST: usize = 512;
+/// The same for a page that is filtered by key, and so expanded and walked.
+const FILTERED_BYTES_PER_COST: usize = 128;
 
 /// What a read is waiting for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -185,8 +189,10 @@ impl Subscription {
     /// How many reads it counts as, against the limit on those that wait. Its selection never changes.
     pub fn weight(&self) -> usize {
         match &self.read.selection {
-            Selection::Only(shards) => 1 + shards.len() / SHARDS_PER_WEIGHT,
-            Selection::All => 1,
+            Selection::Only(shards) => {
+                1 + (shards.len() + SHARDS_PER_KEY * self.read.keys.len()) / SHARDS_PER_WEIGHT
+            }
+            Selection::All => 1 + SHARDS_PER_KEY * self.read.keys.len() / SHARDS_PER_WEIGHT,
         }
     }
 
@@ -552,7 +558,7 @@ impl Subscription {
         if page.bytes() > MAX_PROMPT_BYTES {
             answer(ctx, self.from, self.read.id, ReadAnswer::Delayed);
         }
-        let Read { id, stream, seek, need, .. } = &mut self.read;
+        let Read { id, stream, seek, need, keys, until, .. } = &mut self.read;
         (page.from, self.next) = (self.next, page.next_after(self.next));
         (seek.from, seek.after) = (seek.from.max(self.next), seek.after.max(page.watermark()));
         if page.watermark() >= *need {
@@ -574,6 +580,10 @@ impl Subscription {
             page.signature = ctx.sign_commit(Anchor { lane: stream.lane, position: page.through.position });
         }
         slots.charge(self.principal, page.bytes() / BYTES_PER_COST);
+        if !keys.is_empty() {
+            slots.charge(self.principal, page.plain_bytes() / FILTERED_BYTES_PER_COST);
+            keys.narrow(&mut page, *until);
+        }
         ctx.totals.read_bytes += page.bytes() as u64;
         ctx.health.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });
         answer(ctx, self.from, *id, ReadAnswer::Page(page));

@@ -95,6 +95,8 @@ impl KeyClaim {
             Body::Claim(_, digest) => (CLAIM, &Shards::new(), &digest.to_bytes()),
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => (PART, &Shards::new(), batch),
         };
+        // A repeat lists the keys that it named, and its first attempt may be from a client that made no such list.
+        let data = sennit_wire::without_named_keys(shards, data);
         let id = Digest::of_key(principal, key, kind);
         let placing = &append.placing;
         let shards = placing.all_as_at_first(shards);

@@ -1,8 +1,7 @@
-//! Which of a broker's threads serves each connection.
+//! Which of a gateway's threads serves each connection.
 //!
 //! Connections on one thread share its barriers, its packets to the nodes and its windows, so it is cheapest to use few.
 //! All begin on the first. A thread that is busy passes some to the idlest, and they return once the first has room.
-//! A connection moves only when all of its requests have been answered, so it is as if it had called another broker.
 //! See journal/402.
 
 use std::cell::RefCell;
@@ -36,7 +35,7 @@ pub struct Balancer {
 struct Period {
     began: Instant,
     busy_before: Duration,
-    /// How many connections have produced or fetched in it.
+    /// How many connections have had work in it.
     active: usize,
     moves: Moves,
 }
@@ -65,7 +64,7 @@ impl Balancer {
         Self { number, loads, period: Period::new(Instant::now(), Moves::default()).into() }
     }
 
-    /// Notes that a connection is about to produce or fetch, and returns the thread that it should first move to, if any.
+    /// Notes that a connection has work, and returns the thread that it should move to, if any.
     /// `counted_in` is the connection's own note of the last period that counted it.
     pub fn destination(&self, counted_in: &mut Option<Instant>) -> Option<usize> {
         let (now, mut period) = (Instant::now(), self.period.borrow_mut());
