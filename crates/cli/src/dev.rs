@@ -51,6 +51,9 @@ pub struct Dev {
     port: Option<u16>,
     #[command(flatten)]
     settings: SettingsFlags,
+    /// In a new cluster, how many partitions a topic gets unless its Kafka client says
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = crate::init::parse_partitions())]
+    kafka_partitions: u32,
     /// Give each node a disk of only this size
     #[arg(long, value_name = "SIZE")]
     max_bytes: Option<ByteSize>,
@@ -91,6 +94,7 @@ impl Dev {
             prefer_usual_ports: self.port.is_none(),
             rtt: self.rtt,
             tls: self.tls,
+            kafka: sennit::KafkaSettings { partitions: self.kafka_partitions, ..usual.kafka },
             settings: self.settings.to_config(),
             links: self.link.iter().map(|text| parse_link(text, self.rtt)).collect::<Result<_, _>>()?,
             ..usual

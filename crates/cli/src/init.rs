@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
+use clap::builder::RangedI64ValueParser;
 use sennit::status::SettingsStatus;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
 use sennit_node::restore::{RegionPoint, RestoreOptions, Restored, restore};
-use sennit_wire::{Cluster, Region};
+use sennit_wire::{Cluster, KafkaSettings, MAX_TOPIC_SHARDS, Region};
 
 use crate::progress::Progress;
 use crate::settings::SettingsFlags;
@@ -30,6 +31,12 @@ pub struct Init {
     lanes: Option<u16>,
     #[command(flatten)]
     settings: SettingsFlags,
+    /// Create a topic when a Kafka client first uses it
+    #[arg(long)]
+    kafka_creates_topics: bool,
+    /// How many partitions a topic gets unless its Kafka client says
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = parse_partitions())]
+    kafka_partitions: u32,
 }
 
 #[derive(Args)]
@@ -70,6 +77,9 @@ impl Init {
         let lanes = self.lanes.unwrap_or(Cluster::default_lanes(self.shards, nodes));
         let cluster =
             provision::init(&self.dir, self.shards, lanes, &self.regions, &self.settings.to_config())?;
+        let kafka =
+            KafkaSettings { creates_topics: self.kafka_creates_topics, partitions: self.kafka_partitions };
+        let cluster = provision::set_kafka(&self.dir, cluster, kafka)?;
         print_next_steps(&self.dir, &cluster);
         eprintln!("  sennit admin found    # once, when every node is up");
         eprintln!("  sennit status");
@@ -98,6 +108,10 @@ impl Restore {
         eprintln!("\n{}", crate::group::AFTER_A_ROLLBACK);
         Ok(())
     }
+}
+
+pub fn parse_partitions() -> RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(1..=i64::from(MAX_TOPIC_SHARDS))
 }
 
 fn print_point(restored: &Restored) -> io::Result<()> {

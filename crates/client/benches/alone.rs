@@ -146,6 +146,7 @@ async fn start_nodes() -> Cluster {
         stagger,
         max_entry_bytes,
         authority: None,
+        kafka: Default::default(),
         regions: regions.into(),
     }
 }

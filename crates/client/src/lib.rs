@@ -95,9 +95,9 @@ pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;
 pub use sennit_wire::{
     AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Configs, Context, Damage, Epoch, EpochVector,
-    KeyHash, Lane, Malformed, NewTopic, NodeId, NodeInfo, Origin, Outage, ProducerBatch, ProducerId,
-    RecordSequence, Refusal, RegionSettings, Rejection, Report, Retain, SettingsRefusal, Shard, ShardSet,
-    Stamp, TlsFault, TopicId,
+    KafkaSettings, KeyHash, Lane, Malformed, NewTopic, NodeId, NodeInfo, Origin, Outage, ProducerBatch,
+    ProducerId, RecordSequence, Refusal, RegionSettings, Rejection, Report, Retain, SettingsRefusal, Shard,
+    ShardSet, Stamp, TlsFault, TopicId,
 };
 pub use session::Session;
 pub use status::Status;

@@ -37,6 +37,7 @@ impl Script {
             stagger: 0,
             max_entry_bytes: 100,
             authority: None,
+            kafka: Default::default(),
             regions,
         };
         let client = ClientCore::new(Arc::new(cluster), Origin(0), tuning, 1);

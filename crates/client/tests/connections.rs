@@ -87,6 +87,7 @@ async fn listen() -> (TcpListener, ClientOptions) {
         stagger: 0,
         max_entry_bytes: 1 << 20,
         authority: None,
+        kafka: Default::default(),
         regions,
     };
     (listener, ClientOptions::new(cluster).token("secret"))

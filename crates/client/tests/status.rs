@@ -23,6 +23,7 @@ fn status_of_both(change: impl FnOnce(&mut [(Origin, Reports)])) -> Status {
         stagger: 0,
         max_entry_bytes: 1,
         authority: None,
+        kafka: Default::default(),
         regions,
     };
     let report = |node, other| {
@@ -187,6 +188,7 @@ fn a_region_is_called_a_relay_only_while_it_reaches_the_origin() {
         stagger: 0,
         max_entry_bytes: 1,
         authority: None,
+        kafka: Default::default(),
         regions,
     };
     // What central and far say of east, when far pulls east's stream from central.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use sennit::ClientOptions;
+use futures::future::BoxFuture;
+use sennit::{ClientOptions, Report};
 use sennit_wire::{Cluster, Grants, NodeInfo, Origin, Principal};
 use tokio_rustls::TlsAcceptor;
 
@@ -19,6 +20,9 @@ pub trait Host: Send + Sync {
     fn origin(&self) -> Origin;
 
     fn me(&self) -> &NodeInfo;
+
+    /// None if the node's server has stopped.
+    fn report(&self) -> BoxFuture<'_, Option<Report>>;
 
     /// None if the cluster has no TLS. It asks callers for no certificate.
     fn tls(&self) -> Option<&TlsAcceptor>;

@@ -2,14 +2,10 @@
 
 use std::path::Path;
 
-use futures::future::BoxFuture;
 use sennit::{GroupError, GroupStatus, Report, TopicSize};
 use sennit_gateway::Host;
 
 pub trait HttpHost: Host {
-    /// None if the node's server has stopped.
-    fn report(&self) -> BoxFuture<'_, Option<Report>>;
-
     /// Whether the node has begun to shut down.
     fn is_leaving(&self) -> bool;
 

@@ -37,6 +37,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Options {
     /// Whether a client's request for a topic's metadata may create it.
     pub creates_topics: bool,
+    /// How many a topic gets unless its client says.
+    pub partitions: u32,
     /// How many replicas the region keeps of each shard, and the fewest that may acknowledge an entry.
     pub replicas: usize,
     pub min_replicas: usize,

@@ -17,9 +17,6 @@ use crate::broker::Caller;
 use crate::failure::Failure;
 use crate::source::{Source, is_merged};
 
-/// As Kafka's `num.partitions`.
-pub const CREATED_PARTITIONS: u32 = 1;
-
 /// kafkajs asks with this version at most. When it retries a send, it skips the brokers that have answered, and so loses
 /// the records of a partition that has moved to one of those (BUG-3056). So such clients get one leader for everything.
 const NEWEST_WITH_ONE_LEADER: i16 = 6;
@@ -44,7 +41,9 @@ pub async fn describe(
     let version = header.request_api_version;
     let (host, client) = (&caller.broker.host, caller.client().await?);
     caller.broker.contact.check(&client).await?;
-    let may_create = caller.broker.options.creates_topics && request.allow_auto_topic_creation;
+    let options = &caller.broker.options;
+    let created_partitions =
+        (options.creates_topics && request.allow_auto_topic_creation).then_some(options.partitions);
     let mut found = Vec::new();
     let mut missing = Vec::new();
     match request.topics {
@@ -53,7 +52,7 @@ pub async fn describe(
             wanted.sort_by(|one, other| one.name.cmp(&other.name));
             wanted.dedup_by(|one, other| one.name == other.name);
             for topic in wanted {
-                match find(&client, topic.name.as_ref(), may_create).await {
+                match find(&client, topic.name.as_ref(), created_partitions).await {
                     Ok(topic) => found.push(topic),
                     Err(failure) => missing.push(
                         MetadataResponseTopic::default()
@@ -82,20 +81,23 @@ pub async fn describe(
         .with_brokers(brokers.up))
 }
 
-async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Result<Listed, Failure> {
+/// With `created_partitions`, it creates a topic that is unknown.
+async fn find(
+    client: &Client,
+    name: Option<&TopicName>,
+    created_partitions: Option<u32>,
+) -> Result<Listed, Failure> {
     let name =
         name.ok_or_else(|| Failure::new(ResponseError::UnknownTopicId, "topics have no ids"))?.as_str();
     if is_merged(name) {
         let first = Source::find(client, name, 0).await?.shards[0];
         return Ok(Listed { name: name.into(), shards: vec![first] });
     }
-    let found = match client.topic(name).await {
-        Err(TopicError::Unknown(_)) if may_create => {
-            client
-                .create_topic_from(NewTopic { strict_keys: false, ..NewTopic::new(name, CREATED_PARTITIONS) })
-                .await
+    let found = match (client.topic(name).await, created_partitions) {
+        (Err(TopicError::Unknown(_)), Some(shards)) => {
+            client.create_topic_from(NewTopic { strict_keys: false, ..NewTopic::new(name, shards) }).await
         }
-        found => found,
+        (found, _) => found,
     };
     Ok(Listed::of(&found?))
 }

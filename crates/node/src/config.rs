@@ -260,8 +260,12 @@ pub(crate) fn file_settings(cluster: &Cluster, tuning: &Tuning) -> Vec<FileSetti
     /// These suit a machine, and no promise rests on them.
     const OWN_TUNING: [&str; 3] = ["relay_above_bytes_per_s", "round", "unsynced_copy_bytes"];
 
-    let value = cluster.max_entry_bytes.to_string();
-    let shared = [FileSetting { file: NodeFile::Cluster, name: "max_entry_bytes".into(), value }];
+    let shared = [
+        ("max_entry_bytes", cluster.max_entry_bytes.to_string()),
+        ("kafka.creates_topics", cluster.kafka.creates_topics.to_string()),
+        ("kafka.partitions", cluster.kafka.partitions.to_string()),
+    ]
+    .map(|(name, value)| FileSetting { file: NodeFile::Cluster, name: name.into(), value });
     let tuning = toml::Table::try_from(tuning).unwrap_or_default().into_iter();
     let tuning = tuning.filter(|(key, _)| !OWN_TUNING.contains(&key.as_str())).map(|(key, value)| {
         FileSetting { file: NodeFile::Config, name: format!("tuning.{key}"), value: value.to_string() }

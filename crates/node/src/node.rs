@@ -168,8 +168,10 @@ impl Node {
         if let Some(listener) = kafka_listener {
             let shared = node.shared.clone();
             let nodes = shared.cluster.get().region(shared.origin).map_or(1, |region| region.nodes.len());
+            let kafka = shared.cluster.get().kafka;
             let options = sennit_kafka::Options {
-                creates_topics: shared.dev_socket.is_some(),
+                creates_topics: kafka.creates_topics || shared.dev_socket.is_some(),
+                partitions: kafka.partitions,
                 replicas: nodes.min(replicas.into()),
                 min_replicas: min_replicas.into(),
             };

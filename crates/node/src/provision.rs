@@ -19,7 +19,9 @@ use rcgen::{
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::{DnsName, UnixTime};
 use sennit::{AdminCommand, Client, ClientOptions};
-use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region, RegionSettings};
+use sennit_wire::{
+    Cluster, ClusterId, DEFAULT_PORT, Grants, KafkaSettings, NodeId, NodeInfo, Region, RegionSettings,
+};
 
 use crate::bucket::{self, Retries};
 use crate::config::{NodeConfig, RegionConfig, TlsConfig, read_cluster};
@@ -95,6 +97,7 @@ pub fn init(
         stagger: Cluster::default_stagger(lanes),
         max_entry_bytes: Cluster::default_max_entry_bytes(),
         authority: None,
+        kafka: Default::default(),
         regions: Vec::new(),
     };
     enlist_all(&mut cluster, regions)
@@ -102,6 +105,12 @@ pub fn init(
     let text = toml::to_string(settings).map_err(|error| NodeError::mistake(folder, error))?;
     write_file(&folder.join(FOUNDING_FILE), &format!("{FOUNDING_NOTE}{text}"), Secrecy::Public)?;
     write_cluster(folder, &mut cluster).map(|()| cluster)
+}
+
+/// Changes the table `[kafka]` in the cluster file that [`init`] wrote.
+pub fn set_kafka(folder: &Path, cluster: Cluster, kafka: KafkaSettings) -> Result<Cluster, NodeError> {
+    let cluster = Cluster { kafka, ..cluster };
+    write_file(&folder.join(CLUSTER_FILE), &cluster.to_toml(), Secrecy::Public).map(|()| cluster)
 }
 
 /// The settings that [`init`] wrote beside this cluster file, if it did.

@@ -37,6 +37,7 @@ pub fn file() -> Cluster {
         stagger: 0,
         max_entry_bytes: 1000,
         authority: None,
+        kafka: Default::default(),
         regions,
     }
 }

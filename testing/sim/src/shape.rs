@@ -81,6 +81,7 @@ impl Shape {
                 stagger: 0,
                 max_entry_bytes: 1 << 20,
                 authority: None,
+                kafka: Default::default(),
                 regions,
             },
             tuning: Tuning::default(),

@@ -75,6 +75,7 @@ impl Region {
             stagger,
             max_entry_bytes,
             authority: None,
+            kafka: Default::default(),
             regions: regions.collect(),
         };
         let tuning = Tuning { resend_after: Duration::from_millis(20), ..tuning };

@@ -310,6 +310,7 @@ fn new_cluster(backup: &Backup, regions: &[(String, Vec<Site>)]) -> Result<Clust
         shards,
         lanes: layout.founding_lanes(),
         max_entry_bytes,
+        kafka: Default::default(),
         stagger,
         authority: None,
         regions: empty,

@@ -80,6 +80,7 @@ mod tests {
             stagger: 0,
             max_entry_bytes: 9,
             authority: None,
+            kafka: Default::default(),
             regions,
         }
     }

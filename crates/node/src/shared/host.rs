@@ -25,6 +25,14 @@ impl Host for Shared {
         &self.me
     }
 
+    fn report(&self) -> BoxFuture<'_, Option<Report>> {
+        Box::pin(async {
+            let mut report = self.inbox.ask_for_report().await?;
+            self.complete(&mut report);
+            Some(report)
+        })
+    }
+
     fn tls(&self) -> Option<&TlsAcceptor> {
         self.tls.as_ref().map(|tls| &tls.gateway_acceptor)
     }
@@ -70,14 +78,6 @@ impl Host for Shared {
 }
 
 impl HttpHost for Shared {
-    fn report(&self) -> BoxFuture<'_, Option<Report>> {
-        Box::pin(async {
-            let mut report = self.inbox.ask_for_report().await?;
-            self.complete(&mut report);
-            Some(report)
-        })
-    }
-
     fn is_leaving(&self) -> bool {
         *self.leaving.borrow()
     }

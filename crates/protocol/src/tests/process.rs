@@ -55,6 +55,7 @@ pub fn cluster(nodes: u16, lanes: u16) -> Cluster {
         stagger: 0,
         max_entry_bytes: 100,
         authority: None,
+        kafka: Default::default(),
         regions,
     }
 }

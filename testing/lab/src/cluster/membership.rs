@@ -36,6 +36,7 @@ impl Membership {
             stagger: Cluster::default_stagger(plan.lane_count()),
             max_entry_bytes: Cluster::default_max_entry_bytes(),
             authority: None,
+            kafka: plan.kafka,
             regions: Vec::new(),
         };
         if plan.tls {

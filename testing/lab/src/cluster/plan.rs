@@ -51,6 +51,8 @@ pub struct Plan {
     pub node_config: toml::Table,
     /// What each region is given as it is founded.
     pub settings: RegionConfig,
+    /// For a new cluster's file.
+    pub kafka: sennit_wire::KafkaSettings,
 }
 
 /// The parts of a plan that a folder's data depends on. They are kept in the folder.
@@ -85,6 +87,7 @@ impl Plan {
             tls: false,
             node_config: toml::Table::new(),
             settings: RegionConfig::default(),
+            kafka: Default::default(),
         }
     }
 

@@ -215,7 +215,16 @@ mod tests {
     fn a_bookmark_of_very_many_parts_is_quick_to_group() {
         let regions = vec![Region { name: "east".into(), nodes: Vec::new() }];
         let (id, authority) = (ClusterId(1), None);
-        let cluster = Cluster { id, shards: 1, lanes: 1, stagger: 0, max_entry_bytes: 1, authority, regions };
+        let cluster = Cluster {
+            id,
+            shards: 1,
+            lanes: 1,
+            stagger: 0,
+            max_entry_bytes: 1,
+            authority,
+            kafka: Default::default(),
+            regions,
+        };
         let view = View::new(Arc::new(cluster), Origin(0), Tuning::default(), 0);
         let shards =
             Vec::from_iter((0..1024).flat_map(|topic| (0..1024).map(move |it| TopicId(topic).shard(it))));
