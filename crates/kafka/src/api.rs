@@ -22,8 +22,9 @@ use crate::{admin, group, list_offsets, metadata, produce, sasl};
 const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::Produce, 11),
     (ApiKey::Fetch, 12),
-    (ApiKey::ListOffsets, 6),
+    (ApiKey::ListOffsets, 7),
     (ApiKey::Metadata, 12),
+    (ApiKey::DescribeTopicPartitions, 0),
     (ApiKey::SaslHandshake, 1),
     (ApiKey::ApiVersions, 3),
     (ApiKey::InitProducerId, 4),
@@ -34,6 +35,17 @@ const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::CreatePartitions, 3),
     (ApiKey::DescribeConfigs, 4),
     (ApiKey::IncrementalAlterConfigs, 1),
+    (ApiKey::AlterConfigs, 2),
+    (ApiKey::ListConfigResources, 1),
+    (ApiKey::DescribeLogDirs, 4),
+    (ApiKey::AlterReplicaLogDirs, 2),
+    (ApiKey::DescribeAcls, 3),
+    (ApiKey::CreateAcls, 3),
+    (ApiKey::DeleteAcls, 3),
+    (ApiKey::ListPartitionReassignments, 0),
+    (ApiKey::AlterPartitionReassignments, 0),
+    (ApiKey::ElectLeaders, 2),
+    (ApiKey::OffsetDelete, 0),
     (ApiKey::OffsetCommit, 8),
     (ApiKey::OffsetFetch, 7),
     (ApiKey::FindCoordinator, 3),
@@ -107,6 +119,9 @@ pub async fn begin(
         ApiKey::Metadata => {
             request.answer(&metadata::describe(caller, request.decode()?, &request.header).await?)
         }
+        ApiKey::DescribeTopicPartitions => {
+            request.answer(&metadata::describe_partitions(caller, request.decode()?).await?)
+        }
         // A client may be set up for SASL though the node asks for no tokens.
         ApiKey::SaslHandshake if !host.requires_tokens() => {
             request.answer(&sasl::shake_hands(request.decode()?, request.version()))
@@ -119,8 +134,19 @@ pub async fn begin(
         | ApiKey::DeleteRecords
         | ApiKey::CreatePartitions
         | ApiKey::DescribeConfigs
+        | ApiKey::AlterConfigs
+        | ApiKey::ListConfigResources
+        | ApiKey::DescribeLogDirs
+        | ApiKey::AlterReplicaLogDirs
+        | ApiKey::DescribeAcls
+        | ApiKey::CreateAcls
+        | ApiKey::DeleteAcls
+        | ApiKey::ListPartitionReassignments
+        | ApiKey::AlterPartitionReassignments
+        | ApiKey::ElectLeaders
         | ApiKey::IncrementalAlterConfigs => admin::answer(caller, &request).await,
         ApiKey::OffsetCommit
+        | ApiKey::OffsetDelete
         | ApiKey::OffsetFetch
         | ApiKey::FindCoordinator
         | ApiKey::JoinGroup
@@ -143,7 +169,7 @@ pub async fn begin(
 /// bound theirs.
 fn changes_a_group(key: ApiKey) -> bool {
     use ApiKey::*;
-    matches!(key, OffsetCommit | JoinGroup | Heartbeat | LeaveGroup | SyncGroup | DeleteGroups)
+    matches!(key, OffsetCommit | OffsetDelete | JoinGroup | Heartbeat | LeaveGroup | SyncGroup | DeleteGroups)
 }
 
 /// A decoded request can be a hundred times the size of its frame, so only one that carries records may be large.

@@ -26,6 +26,7 @@ const PRODUCER_AT: usize = 43;
 const MAGIC: u8 = 2;
 
 const CODEC_MASK: i16 = 0x07;
+const LOG_APPEND_TIME: i16 = 0x08;
 const TRANSACTIONAL: i16 = 0x10;
 const CONTROL: i16 = 0x20;
 
@@ -152,13 +153,27 @@ pub struct BatchWriter {
     count: i32,
     /// How many offsets it spans, with those of records that were left out.
     offsets: i32,
+    /// Consumers then give all of its records one timestamp, and say that it is the log's.
+    has_log_time: bool,
 }
 
 impl BatchWriter {
     pub fn new(base_offset: u64, expected_bytes: usize) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + expected_bytes);
         bytes.resize(HEADER_BYTES, 0);
-        Self { bytes, base_offset, base_timestamp_ms: 0, max_timestamp_ms: i64::MIN, count: 0, offsets: 0 }
+        Self {
+            bytes,
+            base_offset,
+            base_timestamp_ms: 0,
+            max_timestamp_ms: i64::MIN,
+            count: 0,
+            offsets: 0,
+            has_log_time: false,
+        }
+    }
+
+    pub fn with_log_time(self, has_log_time: bool) -> Self {
+        Self { has_log_time, ..self }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -179,10 +194,12 @@ impl BatchWriter {
 
     /// Whether a record with this timestamp may come next. Each has a difference from the first one's, which some clients
     /// keep in 32 bits, or in nanoseconds.
-    pub fn suits(&self, timestamp_ms: i64) -> bool {
-        self.count == 0
-            || timestamp_ms.abs_diff(self.base_timestamp_ms) <= i32::MAX as u64
-                && (timestamp_ms < 0) == (self.base_timestamp_ms < 0)
+    pub fn suits(&self, timestamp_ms: i64, is_log_time: bool) -> bool {
+        let most_ms = if is_log_time { 0 } else { i32::MAX as u64 };
+        is_log_time == self.has_log_time
+            && (self.count == 0
+                || timestamp_ms.abs_diff(self.base_timestamp_ms) <= most_ms
+                    && (timestamp_ms < 0) == (self.base_timestamp_ms < 0))
     }
 
     pub fn push(&mut self, record: &Record) {
@@ -227,7 +244,7 @@ impl BatchWriter {
         }
         let (mut front, summed) = self.bytes.split_at_mut(SUMMED_FROM);
         let mut header = &mut summed[..];
-        header.put_i16(0);
+        header.put_i16(if self.has_log_time { LOG_APPEND_TIME } else { 0 });
         header.put_i32(self.offsets - 1);
         header.put_i64(self.base_timestamp_ms);
         header.put_i64(self.max_timestamp_ms);
@@ -241,7 +258,7 @@ impl BatchWriter {
         front.put_i32(-1);
         front.put_u8(MAGIC);
         seal(&mut self.bytes);
-        if self.count < self.offsets {
+        if self.bytes.len() < self.bytes.capacity() / 2 {
             self.bytes.shrink_to_fit();
         }
         self.bytes

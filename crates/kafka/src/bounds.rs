@@ -18,6 +18,8 @@ use sennit_gateway::{Holder, Permit, Pool};
 const MAX_NAME_BYTES: usize = 4 << 10;
 /// About what it takes to decode and answer one topic, partition, group or member.
 const ITEM_BYTES: usize = 256;
+/// The configs that a new topic's answer describes take about as much as so many of those.
+const CONFIGS_ITEMS: usize = 24;
 /// For one request, counted by those.
 const MAX_DECODED_BYTES: usize = 32 << 20;
 /// A request's frame is charged as it arrives, and that covers so many times its size, and a little more.
@@ -137,17 +139,26 @@ lists! {
     ProduceRequest: topic_data.name [partition_data];
     FetchRequest: topics.topic [partitions];
     ListOffsetsRequest: topics.name [partitions];
-    CreateTopicsRequest: topics.name [configs];
     DeleteRecordsRequest: topics.name [partitions];
     CreatePartitionsRequest: topics.name;
     IncrementalAlterConfigsRequest: resources.resource_name [configs];
+    AlterConfigsRequest: resources.resource_name [configs];
+    DescribeTopicPartitionsRequest: topics.name;
+    OffsetDeleteRequest: topics.name [partitions];
     OffsetCommitRequest: topics.name [partitions];
     JoinGroupRequest: protocols.name;
     SyncGroupRequest: assignments.member_id;
     LeaveGroupRequest: members.member_id;
 }
 
+impl Bounded for AlterPartitionReassignmentsRequest {}
 impl Bounded for ApiVersionsRequest {}
+impl Bounded for CreateAclsRequest {}
+impl Bounded for DeleteAclsRequest {}
+impl Bounded for DescribeAclsRequest {}
+impl Bounded for DescribeLogDirsRequest {}
+impl Bounded for ListConfigResourcesRequest {}
+impl Bounded for ListPartitionReassignmentsRequest {}
 impl Bounded for FindCoordinatorRequest {}
 impl Bounded for HeartbeatRequest {}
 impl Bounded for InitProducerIdRequest {}
@@ -158,6 +169,24 @@ impl Bounded for RequestHeader {
     fn bound(&mut self) -> Result<usize> {
         self.unknown_tagged_fields.clear();
         measure(self.client_id.iter().map(|name| (name.as_str(), 0)))
+    }
+}
+
+impl Bounded for CreateTopicsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.topics.iter().map(|it| (it.name.as_str(), it.configs.len() + CONFIGS_ITEMS)))
+    }
+}
+
+impl Bounded for ElectLeadersRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.topic_partitions.iter().flatten().map(|it| (it.topic.as_str(), it.partitions.len())))
+    }
+}
+
+impl Bounded for AlterReplicaLogDirsRequest {
+    fn bound(&mut self) -> Result<usize> {
+        measure(self.dirs.iter().flat_map(|it| &it.topics).map(|it| (it.name.as_str(), it.partitions.len())))
     }
 }
 
@@ -194,7 +223,21 @@ impl Bounded for DescribeGroupsRequest {
 
 impl Bounded for DescribeConfigsRequest {
     fn bound(&mut self) -> Result<usize> {
-        drop_repeats(&mut self.resources, |it| (it.resource_type, it.resource_name.clone()));
+        // A resource that is named twice is answered once, with every config that either asks for.
+        let mut places = HashMap::new();
+        for resource in std::mem::take(&mut self.resources) {
+            let place = *places
+                .entry((resource.resource_type, resource.resource_name.clone()))
+                .or_insert(self.resources.len());
+            let Some(first) = self.resources.get_mut(place) else {
+                self.resources.push(resource);
+                continue;
+            };
+            match (&mut first.configuration_keys, resource.configuration_keys) {
+                (Some(keys), Some(more)) if !keys.is_empty() && !more.is_empty() => keys.extend(more),
+                (keys, _) => *keys = None,
+            }
+        }
         let keys = |keys: &Option<Vec<_>>| keys.as_ref().map_or(0, Vec::len);
         measure(self.resources.iter().map(|it| (it.resource_name.as_str(), keys(&it.configuration_keys))))
     }

@@ -8,6 +8,7 @@ use sennit_gateway::{Clients, Credentials, Holder, Host, Meter, Pool, file_limit
 
 use crate::contact::Contact;
 use crate::group::Coordinators;
+use crate::peer::Peer;
 use crate::presence::Presence;
 use crate::producer_ids::ProducerIds;
 use crate::time_index::TimeIndexes;
@@ -96,6 +97,7 @@ pub struct Caller {
     pub broker: Arc<Broker>,
     /// Those of the thread that serves it.
     pub clients: Arc<Clients>,
+    pub peer: Arc<Peer>,
     pub presence: Presence,
     pub credentials: Credentials,
     pub holder: Holder,

@@ -27,6 +27,7 @@ use crate::cursor::Readers;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Prefix};
 use crate::in_flight::{InFlight, Streak};
+use crate::peer::Peer;
 use crate::presence::Presence;
 use crate::quota::{self, MAX_THROTTLED_REQUESTS};
 use crate::sasl;
@@ -70,6 +71,7 @@ pub struct Thread {
 pub struct Connection {
     socket: BufReader<Socket>,
     address: SocketAddr,
+    peer: Arc<Peer>,
     /// The request that had begun to arrive when it moved.
     prefix: Option<Prefix>,
     credentials: Credentials,
@@ -118,8 +120,18 @@ impl Connection {
             .connections
             .try_acquire_connection(&holder)
             .context("its token has too many connections")?;
-        let unacknowledged = Arc::default();
-        Ok(Self { socket, address, prefix: None, credentials, holder, eviction, unacknowledged, _permit })
+        let (peer, unacknowledged) = (Arc::new(Peer::new(address.ip())), Arc::default());
+        Ok(Self {
+            socket,
+            address,
+            peer,
+            prefix: None,
+            credentials,
+            holder,
+            eviction,
+            unacknowledged,
+            _permit,
+        })
     }
 
     /// Serves it until it ends, or has been passed to another thread. It moves only when all of its requests have been
@@ -141,6 +153,7 @@ impl Connection {
         let caller = Arc::new(Caller {
             broker: thread.broker.clone(),
             clients: thread.clients.clone(),
+            peer: self.peer.clone(),
             presence: Presence::new(thread.stalls.clone()),
             credentials: self.credentials.clone(),
             unacknowledged: self.unacknowledged.clone(),

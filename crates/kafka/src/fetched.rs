@@ -18,6 +18,7 @@ const FLEXIBLE: i16 = 12;
 pub struct Fetched {
     pub error_code: i16,
     pub high_watermark: i64,
+    pub first_offset: i64,
     pub batches: Vec<Bytes>,
 }
 
@@ -48,7 +49,7 @@ pub fn encode(
         put_length(out, topic.topic.len(), 2);
         out.put_slice(topic.topic.as_bytes());
         put_length(out, topic.partitions.len(), 4);
-        for (asked, Fetched { error_code, high_watermark, batches }) in
+        for (asked, Fetched { error_code, high_watermark, first_offset, batches }) in
             topic.partitions.iter().zip(&mut fetched)
         {
             out.put_i32(asked.partition);
@@ -56,7 +57,7 @@ pub fn encode(
             out.put_i64(high_watermark);
             out.put_i64(high_watermark);
             if version >= 5 {
-                out.put_i64(-1);
+                out.put_i64(first_offset);
             }
             put_length(out, 0, 4);
             if version >= 11 {
@@ -95,8 +96,8 @@ mod tests {
         let name = TopicName("orders".into());
         let batches = vec![Bytes::from(vec![7; 200]), Bytes::from("more")];
         let fetched = [
-            Fetched { error_code: 0, high_watermark: 17, batches },
-            Fetched { error_code: 3, high_watermark: -1, batches: Vec::new() },
+            Fetched { error_code: 0, high_watermark: 17, first_offset: 4, batches },
+            Fetched { error_code: 3, high_watermark: -1, first_offset: -1, batches: Vec::new() },
         ];
         let asked = [4, 5].map(|index| FetchPartition::default().with_partition(index));
         let topics = vec![FetchTopic::default().with_topic(name.clone()).with_partitions(asked.into()); 2];
@@ -106,6 +107,7 @@ mod tests {
                 .with_error_code(it.error_code)
                 .with_high_watermark(it.high_watermark)
                 .with_last_stable_offset(it.high_watermark)
+                .with_log_start_offset(it.first_offset)
                 .with_records(Some(it.batches.concat().into()))
         });
         let topic = FetchableTopicResponse::default().with_topic(name).with_partitions(partitions.collect());

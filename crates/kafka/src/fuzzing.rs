@@ -46,6 +46,24 @@ pub fn request(mut frame: &[u8]) -> bool {
             ApiKey::DescribeGroups => request.decode::<messages::DescribeGroupsRequest>().map(drop),
             ApiKey::ListGroups => request.decode::<messages::ListGroupsRequest>().map(drop),
             ApiKey::DeleteGroups => request.decode::<messages::DeleteGroupsRequest>().map(drop),
+            ApiKey::AlterConfigs => request.decode::<messages::AlterConfigsRequest>().map(drop),
+            ApiKey::ListConfigResources => request.decode::<messages::ListConfigResourcesRequest>().map(drop),
+            ApiKey::DescribeLogDirs => request.decode::<messages::DescribeLogDirsRequest>().map(drop),
+            ApiKey::AlterReplicaLogDirs => request.decode::<messages::AlterReplicaLogDirsRequest>().map(drop),
+            ApiKey::DescribeAcls => request.decode::<messages::DescribeAclsRequest>().map(drop),
+            ApiKey::CreateAcls => request.decode::<messages::CreateAclsRequest>().map(drop),
+            ApiKey::DeleteAcls => request.decode::<messages::DeleteAclsRequest>().map(drop),
+            ApiKey::ListPartitionReassignments => {
+                request.decode::<messages::ListPartitionReassignmentsRequest>().map(drop)
+            }
+            ApiKey::AlterPartitionReassignments => {
+                request.decode::<messages::AlterPartitionReassignmentsRequest>().map(drop)
+            }
+            ApiKey::ElectLeaders => request.decode::<messages::ElectLeadersRequest>().map(drop),
+            ApiKey::OffsetDelete => request.decode::<messages::OffsetDeleteRequest>().map(drop),
+            ApiKey::DescribeTopicPartitions => {
+                request.decode::<messages::DescribeTopicPartitionsRequest>().map(drop)
+            }
             key => unreachable!("the broker understands {key:?}, so it must be fuzzed"),
         }
     };

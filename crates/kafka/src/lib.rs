@@ -8,6 +8,7 @@
 //! | `frame`, `legacy`, `fetched` | How is a request read, and its answer written? |
 //! | `failure` | Which of Kafka's codes stands for an error? |
 //! | `bounds` | How much memory may a request cost? |
+//! | `peer` | Where is its caller, and which client does it use? |
 //! | `presence` | Is its caller still waiting? |
 //! | `quota` | Must it wait for its token's quota? |
 //! | `compression`, `batch` | How are records encoded? |
@@ -15,6 +16,7 @@
 //! | `contact` | Is this broker in touch with its region? |
 //! | `broker` | What do all connections share, and who is calling? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
+//! | `topic_configs` | What does each of a topic's configs mean here? |
 //! | `offset_map` | Which of Kafka's offsets stands for one of the log's? |
 //! | `atomic` | Which copy of an atomic entry is primary, and how is each marked? |
 //! | `in_flight` | Is a producer held back by its own limit? |
@@ -22,7 +24,7 @@
 //! | `produce` | How does a batch become entries? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
 //! | `time_index` | Which record is the first since a time? |
-//! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
+//! | `cursor`, `log_start`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
 //! | `admin` | How are topics created, configured and trimmed? |
 //! | `group` | How do consumers share partitions, and keep their places? |
 //! | `sasl` | Which token does a caller have? |
@@ -50,9 +52,11 @@ mod group;
 mod in_flight;
 mod legacy;
 mod list_offsets;
+mod log_start;
 mod metadata;
 mod offset_map;
 mod partition;
+mod peer;
 mod presence;
 mod produce;
 mod producer_ids;
@@ -62,6 +66,7 @@ mod renumbering;
 mod sasl;
 mod source;
 mod time_index;
+mod topic_configs;
 mod unacknowledged;
 mod window;
 

@@ -1,13 +1,20 @@
 //! The region's brokers, and its topics' partitions.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use anyhow::Result;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_topic_partitions_response::{
+    Cursor, DescribeTopicPartitionsResponsePartition, DescribeTopicPartitionsResponseTopic,
+};
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
-use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, RequestHeader, TopicName};
+use kafka_protocol::messages::{
+    BrokerId, DescribeTopicPartitionsRequest, DescribeTopicPartitionsResponse, MetadataRequest,
+    MetadataResponse, RequestHeader, TopicName,
+};
 use kafka_protocol::protocol::StrBytes;
 use ring::digest::{SHA256, digest};
 use sennit::{Client, NewTopic, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
@@ -20,6 +27,9 @@ use crate::source::{Source, is_merged};
 /// kafkajs asks with this version at most. When it retries a send, it skips the brokers that have answered, and so loses
 /// the records of a partition that has moved to one of those (BUG-3056). So such clients get one leader for everything.
 const NEWEST_WITH_ONE_LEADER: i16 = 6;
+
+/// As Kafka's `max.request.partition.size.limit`.
+const MAX_PAGE_PARTITIONS: i32 = 2000;
 
 /// A topic, with the shard that decides each partition's number and leader.
 struct Listed {
@@ -67,9 +77,7 @@ pub async fn describe(
             found.extend(topics.iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC).map(Listed::of));
         }
     }
-    let mut brokers = Brokers::new(client.topology(), host.me());
-    let nodes = &host.cluster().regions[usize::from(host.origin().0)].nodes;
-    brokers.expect_replicas(nodes, caller.broker.options.replicas);
+    let mut brokers = Brokers::with_replicas(caller, &client);
     if version <= NEWEST_WITH_ONE_LEADER {
         brokers.only_leader = Some(brokers.choose(header.client_id.as_deref().unwrap_or_default()).node_id);
     }
@@ -79,6 +87,55 @@ pub async fn describe(
         .with_controller_id(broker_id(host.me().id))
         .with_topics(found.iter().map(|topic| brokers.describe_topic(topic)).chain(missing).collect())
         .with_brokers(brokers.up))
+}
+
+/// The same as [`describe`] says of topics, a page at a time (KIP-966).
+pub async fn describe_partitions(
+    caller: &Caller,
+    request: DescribeTopicPartitionsRequest,
+) -> Result<DescribeTopicPartitionsResponse> {
+    let client = caller.client().await?;
+    caller.broker.contact.check(&client).await?;
+    let mut names = BTreeSet::from_iter(request.topics.into_iter().map(|it| it.name));
+    if names.is_empty() {
+        let topics = client.topics().await?.into_iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC);
+        names.extend(topics.map(|topic| TopicName(topic.name().to_owned().into())));
+    }
+    let (from, brokers) = (request.cursor.unwrap_or_default(), Brokers::with_replicas(caller, &client));
+    let mut room = request.response_partition_limit.clamp(1, MAX_PAGE_PARTITIONS) as usize;
+    let mut response = DescribeTopicPartitionsResponse::default().with_next_cursor(None);
+    for name in names.range(from.topic_name.clone()..) {
+        let topic = DescribeTopicPartitionsResponseTopic::default().with_name(Some(name.clone()));
+        let shards = match find(&client, Some(name), None).await {
+            Ok(listed) => listed.shards,
+            Err(failure) => {
+                response.topics.push(topic.with_error_code(failure.code()));
+                continue;
+            }
+        };
+        let first = if *name == from.topic_name { from.partition_index.max(0) as usize } else { 0 };
+        let partitions = shards.iter().skip(first).take(room).map(|shard| {
+            let it = brokers.describe_partition(*shard);
+            DescribeTopicPartitionsResponsePartition::default()
+                .with_partition_index(it.partition_index)
+                .with_leader_id(it.leader_id)
+                .with_replica_nodes(it.replica_nodes)
+                .with_isr_nodes(it.isr_nodes)
+                .with_eligible_leader_replicas(Some(Vec::new()))
+                .with_last_known_elr(Some(Vec::new()))
+        });
+        let partitions = Vec::from_iter(partitions);
+        let next = first + partitions.len();
+        if room > 0 {
+            room -= partitions.len();
+            response.topics.push(topic.with_partitions(partitions));
+        }
+        if next < shards.len() {
+            let cursor = Cursor::default().with_topic_name(name.clone()).with_partition_index(next as i32);
+            return Ok(response.with_next_cursor(Some(cursor)));
+        }
+    }
+    Ok(response)
 }
 
 /// With `created_partitions`, it creates a topic that is unknown.
@@ -128,10 +185,13 @@ impl Brokers {
 
     /// A lane drops a replica that fails, but Kafka's tools look for one that is out of sync. So the nodes that are down,
     /// and then any others, stand in for those that a shard lacks.
-    fn expect_replicas(&mut self, nodes: &[NodeInfo], replicas: usize) {
-        self.nodes = nodes.iter().map(|node| broker_id(node.id)).collect();
-        self.nodes.sort_by_key(|node| self.up.iter().any(|broker| broker.node_id == *node));
-        self.wanted_replicas = replicas;
+    fn with_replicas(caller: &Caller, client: &Client) -> Self {
+        let host = &caller.broker.host;
+        let brokers = Self::new(client.topology(), host.me());
+        let nodes = &host.cluster().regions[usize::from(host.origin().0)].nodes;
+        let mut nodes = Vec::from_iter(nodes.iter().map(|node| broker_id(node.id)));
+        nodes.sort_by_key(|node| brokers.up.iter().any(|broker| broker.node_id == *node));
+        Self { nodes, wanted_replicas: caller.broker.options.replicas, ..brokers }
     }
 
     /// By rendezvous hashing over those that hold lanes, so that all brokers agree.

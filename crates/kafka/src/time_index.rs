@@ -87,6 +87,17 @@ impl TimeIndexes {
         }
     }
 
+    /// The first of the records that have the latest timestamp.
+    pub async fn latest(&self, session: &Session, source: &Source) -> Result<Option<Numbered>, ReadError> {
+        let end = session.end_offset(source.sets()).await?;
+        let (index, search) = (
+            self.index_of(source),
+            Search { session, source, ms: i64::MAX, records_read: &self.records_read },
+        );
+        let Some(ms) = search.latest_ms(&mut *index.lock().await, end).await? else { return Ok(None) };
+        self.first_since(session, source, ms).await
+    }
+
     fn index_of(&self, source: &Source) -> Arc<tokio::sync::Mutex<Index>> {
         let mut indexes = self.indexes.lock();
         if indexes.len() >= MAX_INDEXES {
@@ -126,19 +137,45 @@ impl Index {
 }
 
 impl Search<'_> {
-    async fn run(&self, index: &mut Index) -> Result<Option<Numbered>, ReadError> {
+    /// Returns the offsets among gaps, and the first other one that can have a record as late as `ms`. The index then adjoins that.
+    async fn prepare(&self, index: &mut Index, ms: i64) -> Result<(Range<u64>, u64), ReadError> {
         let oldest = self.source.oldest_offset(self.session).await?;
         let first = self.session.offsets(self.source.sets()).await?.first;
         self.drop_outdated(index, first).await?;
-        let skipped = self.session.offset_before_timestamp(self.source.sets(), self.ms.max(0) as u64).await?;
+        let skipped = self.session.offset_before_timestamp(self.source.sets(), ms.max(0) as u64).await?;
         let start = skipped.map_or(first, |offset| offset.max(first));
         if !index.adjoins(start) {
             *index = Index::default();
         }
+        Ok((oldest..first, start))
+    }
+
+    /// The answer is no earlier than the last record, so the search begins where one for that time would.
+    async fn latest_ms(&self, index: &mut Index, end: u64) -> Result<Option<i64>, ReadError> {
+        let mut latest = None;
+        if self.session.offsets(self.source.sets()).await?.first < end {
+            self.scan(end - 1..end, |it| latest = Some(timestamp_ms(&it.entry))).await?;
+        }
+        let (among_gaps, start) = self.prepare(index, latest.unwrap_or(0)).await?;
+        let unread = index.stretches.back().map_or(start, |last| last.offsets.end);
+        self.scan(unread..end.max(unread), |record| index.add(record, start)).await?;
+        // A stretch that begins earlier may owe its time to a record that is trimmed.
+        let cut = index.stretches.iter().find(|it| it.offsets.start < start && start < it.offsets.end);
+        for offsets in [among_gaps, cut.map_or(0..0, |it| start..it.offsets.end)] {
+            if !offsets.is_empty() {
+                self.scan(offsets, |it| latest = latest.max(Some(timestamp_ms(&it.entry)))).await?;
+            }
+        }
+        let whole = index.stretches.iter().filter(|it| it.offsets.start >= start);
+        Ok(whole.map(|it| it.latest_ms).max().max(latest))
+    }
+
+    async fn run(&self, index: &mut Index) -> Result<Option<Numbered>, ReadError> {
+        let (among_gaps, start) = self.prepare(index, self.ms).await?;
         // The few records among gaps are not indexed, since their offsets can change.
         let late = index.stretches.iter().filter(|stretch| stretch.latest_ms >= self.ms);
         let indexed = late.map(|stretch| stretch.offsets.start.max(start)..stretch.offsets.end);
-        for offsets in std::iter::once(oldest..first).chain(indexed).filter(|it| !it.is_empty()) {
+        for offsets in std::iter::once(among_gaps).chain(indexed).filter(|it| !it.is_empty()) {
             if let Some(found) = self.scan(offsets, |_| {}).await? {
                 return Ok(Some(found));
             }

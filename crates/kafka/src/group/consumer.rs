@@ -16,9 +16,14 @@ const PROTOCOL_TYPE: &str = "consumer";
 type Work<'a> = BTreeMap<&'a [u8], BTreeSet<i32>>;
 
 pub fn subscribed_topics(request: &JoinGroupRequest) -> BTreeSet<&str> {
-    let protocols = request.protocols.iter().filter(|_| request.protocol_type.as_str() == PROTOCOL_TYPE);
-    let names = protocols.filter_map(|protocol| topics(&protocol.metadata)).flatten();
-    names.filter_map(|name| str::from_utf8(name).ok()).collect()
+    let protocols = request.protocols.iter();
+    protocols.filter_map(|protocol| topics_of(&request.protocol_type, &protocol.metadata)).flatten().collect()
+}
+
+/// None if the subscription is not understood.
+pub fn topics_of<'a>(protocol_type: &str, subscription: &'a [u8]) -> Option<Vec<&'a str>> {
+    let names = topics(subscription).filter(|_| protocol_type == PROTOCOL_TYPE)?;
+    Some(names.into_iter().filter_map(|name| str::from_utf8(name).ok()).collect())
 }
 
 /// Whether two subscriptions name the same topics. Any that is not understood must be the same in full.

@@ -186,7 +186,7 @@ impl Log {
     }
 
     pub fn last_commit(&self, group: &str, partition: &PartitionName) -> Option<(Version, Commit)> {
-        self.read(group, |group| group.commits.get(partition).cloned())?.filter(|_| partition.1 != SUBSCRIBED)
+        self.read(group, |group| group.commit(partition).cloned())?.filter(|_| partition.1 != SUBSCRIBED)
     }
 
     /// Whether release 0.5.0 may have stored a commit of this version. It stored no subscriptions.

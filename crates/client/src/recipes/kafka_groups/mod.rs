@@ -191,8 +191,7 @@ pub fn topics_under(name: &str) -> BTreeSet<&str> {
 
 /// A group has had nothing of any partition of its topics for which it has no bookmark.
 fn rewind_to_group(place: &mut Bookmark, group: &Stored, present: &BTreeMap<String, Topic>) {
-    let commits =
-        Vec::from_iter(group.commits.iter().map(|((name, index), (_, commit))| (name, *index, commit)));
+    let commits = Vec::from_iter(group.live_commits().map(|((name, index), commit)| (name, *index, commit)));
     for commits in commits.chunk_by(|one, other| one.0 == other.0) {
         let (mut topics, mut committed) = (Vec::<TopicId>::new(), Vec::new());
         for (name, index, commit) in commits {

@@ -21,6 +21,7 @@ pub const EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
 const OVERHEAD_BYTES: usize = 128;
 /// No count gets this far by itself.
 const MAX_COUNT: u64 = 1 << 62;
+const DELETED: u64 = i64::MIN as u64;
 const BUSY: u64 = u64::MAX;
 
 #[derive(Wire)]
@@ -135,8 +136,20 @@ impl Stored {
         self.activity.version <= self.deleted
     }
 
+    /// None if it has been [deleted](Commit::deletion).
+    pub fn commit(&self, partition: &PartitionName) -> Option<&(Version, Commit)> {
+        self.commits.get(partition).filter(|(_, commit)| !commit.is_deletion())
+    }
+
+    pub fn live_commits(&self) -> impl Iterator<Item = (&PartitionName, &Commit)> {
+        self.commits
+            .iter()
+            .map(|(partition, (_, commit))| (partition, commit))
+            .filter(|(_, it)| !it.is_deletion())
+    }
+
     pub fn committed_partitions(&self) -> impl Iterator<Item = &PartitionName> {
-        self.commits.keys().filter(|(_, index)| *index != SUBSCRIBED)
+        self.live_commits().map(|(partition, _)| partition).filter(|(_, index)| *index != SUBSCRIBED)
     }
 
     pub fn has_committed(&self) -> bool {
@@ -187,6 +200,15 @@ impl Stored {
 }
 
 impl Commit {
+    /// A tombstone, which outranks the partition's earlier commits in every region, and stands for none.
+    pub fn deletion() -> Self {
+        Self { offset: DELETED, ..Self::default() }
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        self.offset == DELETED
+    }
+
     pub fn decode_bookmark(&self) -> Option<Bookmark> {
         Bookmark::from_bytes(self.bookmark.clone()?).ok()
     }

@@ -29,6 +29,7 @@ fn request(id: &str, protocols: &[&str]) -> JoinGroupRequest {
 fn joiner(id: &str) -> Joiner {
     Joiner {
         client_id: String::new(),
+        host: format!("/{id}"),
         new_id: id.into(),
         can_be_offered_id: false,
         initial_delay: Duration::ZERO,
@@ -235,4 +236,42 @@ fn a_leader_that_assigns_to_a_restarted_members_old_id_causes_no_rebalance() {
     group.add("new", Some("host"));
     assert_eq!(group.sync("a", 2).try_recv().unwrap().assignment, "a");
     assert_eq!(group.heartbeat("new", 2), Ok(()));
+}
+
+#[test]
+fn a_static_member_that_misses_a_rebalance_has_a_share_until_its_session_ends() {
+    let mut group = Group::stable();
+    let mut joining = group.rejoin("a");
+    for _ in 0..REBALANCE_S {
+        assert_eq!(group.heartbeat("b", 2), Err(RebalanceInProgress));
+        group.wait(1);
+    }
+    assert_eq!(joining.try_recv().unwrap().members.len(), 2);
+    group.sync("a", 3);
+    assert_eq!([group.heartbeat("b", 2), group.commit("b", 2)], [Err(IllegalGeneration); 2]);
+    group.wait(SESSION_S - 2);
+    assert_eq!(group.heartbeat("a", 3), Ok(()));
+    group.wait(1);
+    assert_eq!(group.heartbeat("a", 3), Err(RebalanceInProgress));
+}
+
+#[test]
+fn a_static_leader_that_misses_a_rebalance_no_longer_leads() {
+    let mut group = Group::stable();
+    group.members.leave(who("a"), group.now).unwrap();
+    assert_eq!(group.add("b2", Some("host")).try_recv().unwrap().leader.as_str(), "b2");
+    let mut joining = group.add("c", None);
+    for _ in 0..REBALANCE_S {
+        assert_eq!(group.heartbeat("b2", 3), Err(RebalanceInProgress));
+        group.wait(1);
+    }
+    assert_eq!(joining.try_recv().unwrap().leader.as_str(), "c");
+}
+
+#[test]
+fn a_successor_knows_each_members_host() {
+    let mut group = Group::syncing();
+    group.add("c", None);
+    group.fail_over();
+    assert_eq!(group.members.describe().members[2].client_host.as_str(), "/c");
 }
