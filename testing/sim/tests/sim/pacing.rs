@@ -177,13 +177,28 @@ fn they_do_so_though_its_own_lane_has_since_copied_a_new_epoch() {
     });
 }
 
+/// It has more readers, and must admit faster. Its parts still leave room for local entries.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_large_region_admits_a_backlog_in_larger_parts() {
+    let [small, large] = [3, 24].map(|far_nodes| longest_part(far_nodes, 600, |_, _| {}));
+    println!("{small} and {large} came in a row");
+    assert!(small <= 120 && (2 * small..=360).contains(&large), "{small} and {large} came in a row");
+}
+
 fn assert_backlog_comes_in_parts(while_held_up: fn(&mut World, SessionId)) {
-    let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+    let longest = longest_part(3, 200, while_held_up);
+    assert!(longest <= 120, "{longest} remote entries came in a row");
+}
+
+/// The most entries of a backlog that a reader gets with no local one among them. Each has 300 kB.
+fn longest_part(far_nodes: u16, entries: usize, while_held_up: fn(&mut World, SessionId)) -> usize {
+    let mut world = World::healthy(Shape::of(&[3, far_nodes], 2, 2));
     let [writer, session] = [EAST, FAR].map(|region| world.new_session(region));
     let reader = world.read(session, &[0], Start::Oldest, Until::Forever);
     world.isolate(FAR);
     let mut backlog = Vec::new();
-    for _ in 0..200 {
+    for _ in 0..entries {
         backlog.push(world.append_sized(writer, &[0], 300_000));
         world.run_for(Duration::from_millis(20));
     }
@@ -197,10 +212,9 @@ fn assert_backlog_comes_in_parts(while_held_up: fn(&mut World, SessionId)) {
         world.append(session, &[0]);
         world.run_for(Duration::from_millis(3));
     }
-    world.run_until("the backlog", |it| it.reading(reader).delivered.contains(&backlog[199]));
+    world.run_until("the backlog", |it| it.reading(reader).delivered.contains(&backlog[entries - 1]));
     let parts = world.reading(reader).delivered.split(|it| !backlog.contains(it));
-    let longest = parts.map(<[_]>::len).max().unwrap();
-    assert!(longest <= 120, "{longest} remote entries came in a row");
+    parts.map(<[_]>::len).max().unwrap()
 }
 
 /// BUG-4412. Its waits passed for slow writes, so it stored 160 KiB after each.
