@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 use sennit_wire::{NodeId, Time};
 
 use self::copy_window::CopyWindow;
+pub(crate) use self::copy_window::SyncedWrite;
 use self::input_lag::InputLag;
 pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
@@ -128,10 +129,9 @@ impl Scheduler {
         self.start.record_intake(bytes_per_s);
     }
 
-    /// `took` is the disk's own time. A smaller window does not shorten a wait for a core, and only moves less in each.
-    pub fn record_sync(&mut self, took: Duration) {
-        self.disk.record(took.as_micros() as i64);
-        self.copy_window.record_sync(took, self.inbound_backlog_bytes > 0);
+    pub fn record_sync(&mut self, write: SyncedWrite) {
+        self.disk.record(write.own_time().as_micros() as i64);
+        self.copy_window.record_sync(write, self.inbound_backlog_bytes > 0);
     }
 
     /// A larger batch takes longer to write, which is no queue until it takes twice as long.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_storage::{Answer, BucketOutcome, Done, JobQueue, Ticket};
+use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
     AdminCommand, Append, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
     Response, Routes, Stamp, Stream, Time,
@@ -427,7 +427,7 @@ impl Server {
     /// A finished write only raises the store's durable LSN. Heads, followers and mirrors see that as they advance.
     fn handle_disk(&mut self, done: Done) {
         let ctx = &mut self.ctx;
-        let (durable, disk_took) = (ctx.store.durable(), done.took.filter(|_| done.queue() == JobQueue::Log));
+        let (durable, write) = (ctx.store.durable(), done.logged_bytes().zip(done.took));
         let answered = ctx.store.handle_done(done).unwrap_or_else(|failure| {
             self.lifecycle = Lifecycle::Halted;
             ctx.outputs.push_back(Output::Halt(failure));
@@ -437,8 +437,9 @@ impl Server {
         if has_synced {
             self.agenda.handle_sync();
         }
-        if let Some(took) = ctx.health.handle_disk_job(ctx.now, &ctx.store, has_synced) {
-            ctx.flow.scheduler.record_sync(disk_took.map_or(took, |it| it.min(took)));
+        if let Some(elapsed) = ctx.health.handle_disk_job(ctx.now, &ctx.store, has_synced) {
+            let (bytes, disk_time) = write.unwrap_or((0, elapsed));
+            ctx.flow.scheduler.record_sync(crate::flow::SyncedWrite { bytes, disk_time, elapsed });
         }
         if let Some((ticket, answer)) = answered {
             self.handle_answer(ticket, answer);

@@ -90,6 +90,12 @@ impl Job {
 }
 
 impl Done {
+    /// How much it added to the log, if it was such a write.
+    pub fn logged_bytes(&self) -> Option<u64> {
+        let JobOutcome::Write(batch, _) = &*self.outcome else { return None };
+        Some(batch.end - batch.offset)
+    }
+
     /// The queue that the job came from.
     pub fn queue(&self) -> JobQueue {
         match *self.outcome {

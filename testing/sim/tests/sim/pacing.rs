@@ -243,3 +243,31 @@ fn a_node_that_waits_for_a_core_does_not_slow_a_catch_up() {
     println!("100 MB took {punctual:?}, and {late:?} on a node that waits");
     assert!(late < 2 * punctual, "{late:?} beside {punctual:?}");
 }
+
+/// BUG-4550. The disk's thread lost its core in some writes, and each of those halved the window.
+#[test]
+fn a_disk_that_pauses_now_and_then_does_not_slow_a_catch_up() {
+    let [steady, pausing] = [0, 15].map(|pause_ms| {
+        let mut shape = Shape::of(&[3, 3], 3, 3);
+        shape.tuning.unsynced_copy_bytes = sennit_protocol::Tuning::default().unsynced_copy_bytes;
+        (shape.disk_job, shape.limits.disk_bytes_per_s) = (Duration::from_micros(500), Some(1_000_000_000));
+        let mut world = World::healthy(shape);
+        let [writer, session] = [EAST, FAR].map(|region| world.new_session(region));
+        let (reader, node) =
+            (world.read(session, &[0, 1, 2], Start::Oldest, Until::Forever), world.nodes_of(FAR)[2]);
+        world.isolate(FAR);
+        for turn in 0..1000 {
+            world.append_sized(writer, &[turn % 3], 100_000);
+            world.run_for(Duration::from_millis(4));
+        }
+        world.mend_all();
+        let (healed, mut random) = (world.now(), fastrand::Rng::with_seed(1));
+        while world.reading(reader).delivered.len() < 1000 && world.now() - healed < Duration::from_secs(20) {
+            world.delay_syncs(node, Duration::from_millis(if random.bool() { pause_ms } else { 0 }));
+            world.run_for(Duration::from_millis(1));
+        }
+        world.now() - healed
+    });
+    println!("100 MB took {steady:?}, and {pausing:?} on a disk that pauses");
+    assert!(pausing < 2 * steady, "{pausing:?} beside {steady:?}");
+}
