@@ -268,6 +268,7 @@ Older entries use earlier words:
 | 320 | [320: A group reads several topics, in classes of shards](320-a-group-reads-several-topics.md) | In use |
 | 321 | [321: A reset begins a generation, and a skip is a record of its own](321-steering-a-group.md) | In use |
 | 322 | [322: A batch's idempotency key becomes a key for each lane](322-a-batch-has-a-key-for-each-lane.md) | In use |
+| 840 | [Thin clients for Java and Go](840-thin-clients.md) | In use |
 | 810 | [What thin clients need of HTTP](810-what-thin-clients-need-of-http.md) | In use |
 | 811 | [Reading only one key's entries](811-reading-one-key.md) | In use |
 | 812 | [Thousands of followers over HTTP](812-thousands-of-http-followers.md) | In use |

@@ -1,0 +1,3 @@
+module sennit
+
+go 1.23

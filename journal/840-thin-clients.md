@@ -1,0 +1,35 @@
+# 840: Thin clients for Java and Go
+
+2027-01-10.
+
+**The problem.** A ledger in Go had to implement murmur2, name shards by number, and write its own retries. Kafka's clients have no atomic or guarded append.
+
+## The options
+
+| | Why, or why not |
+|---|---|
+| Bind the Rust SDK, through JNI and cgo | Native libraries for each platform, and cgo's cost on every call. Not built. |
+| Port the SDK | Placing, merging and raises would be written three times. Not built. |
+| HTTP, with the node as the SDK | Chosen. A client only batches, retries and resumes. |
+
+## What a thin client cannot do, and what the node gained for it
+
+- **It cannot merge contexts.** So a session holds a set, sends all of it, and replaces what it sent with the answer's. The set has one context for each request or stream that is open, and the node joins them past 64.
+- **It cannot date a key.** It fetches a base every 30 s, and counts up from it.
+- **It cannot tell a refusal from a lost repeat,** since a keyed request is never called refused. The node now says what this attempt did, and the client reports a refusal only if every attempt says so.
+  Go's `net/http` repeats a request that has an `Idempotency-Key` by itself, if a reused connection breaks. That hid the first attempt, and an entry that had landed was reported as refused. Clearing `GetBody` stops it, and a test shows both ways.
+- **It cannot order requests that are in flight together.** So each session has one for each topic, and the next batch gathers meanwhile. There is no timer, so a lone append goes at once.
+
+One mistaken entry fails its whole request. The client sends those before it again, and the rest in two halves, so many mistakes cost n log n.
+
+Java's own body stream has no timeout for a read, so a frozen node would hold a reader for ever. `Body` is a subscriber with one.
+
+## Size
+
+Go has about 1,300 lines and Java 1,700, with their comments. The aim was 1,000 each.
+
+## Tests
+
+One suite drives both through a line protocol. These faults were planted by hand, and each failed it: `GetBody` left set, a reader that forgets its bookmark, a new key for each attempt, doubt that is forgotten after a refusal, and a context that is dropped.
+
+Two first guesses in the tests were wrong. A key of 2,000 bytes is not a mistake in the binary form, which has Kafka's limits. And a bookmark that does not parse is `bad_request`, not `bad_bookmark`.
