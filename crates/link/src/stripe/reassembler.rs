@@ -2,6 +2,8 @@
 //!
 //! Each connection carries its parts of the stream in order, so the next part is always at the front
 //! of one of them. The others can therefore stop being read when their buffers are full.
+//!
+//! A large chunk is not buffered at all. It waits in the kernel for its turn, and is then read straight into place.
 
 use std::collections::VecDeque;
 
@@ -14,6 +16,9 @@ use super::{CHUNK_TAG, MAX_CHUNK_BYTES, MAX_SIGNAL_BYTES, SIGNAL_TAG, Signal, fr
 
 /// The most that waits for its turn from one connection. The rest waits in the kernel.
 pub const MAX_BUFFERED_BYTES: usize = 64 << 10;
+
+/// Copying a chunk of this size costs more than a separate read of its header.
+const MIN_IN_PLACE_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
 pub struct Reassembler {
@@ -29,6 +34,8 @@ struct Incoming {
     partial: SmallVec<[u8; PREFIX_BYTES]>,
     /// Where in the stream its next byte belongs.
     offset: u32,
+    /// Its present item is a large chunk. Between items, its last was, so its next is likely to be.
+    has_large_chunk: bool,
     buffered: VecDeque<u8>,
     /// Where in the stream the buffered bytes belong.
     extents: VecDeque<BufferedRange>,
@@ -89,9 +96,31 @@ impl Reassembler {
 
     /// How much may be read from a connection now.
     pub fn room(&self, connection: usize) -> usize {
-        let Incoming { state, buffered, extents, .. } = &self.connections[connection];
-        let held = buffered.len() + extents.len() * size_of::<BufferedRange>();
-        if *state == ParserState::Closed { 0 } else { MAX_BUFFERED_BYTES.saturating_sub(held) }
+        let connection = &self.connections[connection];
+        let held = connection.buffered.len() + connection.extents.len() * size_of::<BufferedRange>();
+        let free = MAX_BUFFERED_BYTES.saturating_sub(held);
+        match connection.state {
+            ParserState::Closed => 0,
+            ParserState::Header if connection.has_large_chunk => {
+                free.min(PREFIX_BYTES - connection.partial.len())
+            }
+            _ if connection.large_body_bytes().is_some() && !connection.is_at(self.offset) => 0,
+            _ => free,
+        }
+    }
+
+    /// The connection whose large chunk comes next in the stream, and how much is left of that. Those bytes may be read
+    /// straight into the reader's buffer, and must then be [counted](Self::skip_body).
+    pub fn next_body(&self) -> Option<(usize, usize)> {
+        let mut next = self.connections.iter().enumerate().filter(|(_, it)| it.is_at(self.offset));
+        next.find_map(|(index, it)| Some((index, it.large_body_bytes()?)))
+    }
+
+    pub fn skip_body(&mut self, bytes: usize) {
+        let (index, missing_bytes) = self.next_body().expect("a chunk was read in its turn");
+        self.offset = self.offset.wrapping_add(bytes as u32);
+        self.connections[index].offset = self.offset;
+        self.connections[index].expect_body(missing_bytes - bytes);
     }
 
     /// Whether the first connection may be read straight into the reader's buffer, which must then
@@ -100,6 +129,7 @@ impl Reassembler {
         let first = &self.connections[0];
         first.offset == self.offset
             && first.partial.is_empty()
+            && self.next_body().is_none()
             && self.connections.iter().all(|it| it.buffered.is_empty())
     }
 
@@ -112,7 +142,10 @@ impl Reassembler {
             let rest = &bytes[skipped..];
             let item_bytes = match (only.state, rest.first_chunk()) {
                 (ParserState::Body { missing_bytes }, _) => missing_bytes,
-                (ParserState::Header, Some(prefix)) if is_frame(prefix) => PREFIX_BYTES + frame_bytes(prefix),
+                (ParserState::Header, Some(prefix)) if is_frame(prefix) => {
+                    only.has_large_chunk = false;
+                    PREFIX_BYTES + frame_bytes(prefix)
+                }
                 _ => break,
             };
             let step = item_bytes.min(rest.len());
@@ -143,7 +176,7 @@ impl Reassembler {
                 }
                 ParserState::Body { missing_bytes } => {
                     let (body, rest) = bytes.split_at(missing_bytes.min(bytes.len()));
-                    let is_next = connection.offset == self.offset && connection.buffered.is_empty();
+                    let is_next = connection.is_at(self.offset);
                     let (now, later) =
                         body.split_at(if is_next { body.len().min(reader.remaining_mut()) } else { 0 });
                     reader.put_slice(now);
@@ -184,7 +217,10 @@ impl Reassembler {
             self.offset = self.offset.wrapping_add(bytes as u32);
             total += bytes;
         }
-        let may_bring_next = |it: &Incoming| it.buffered.is_empty() && it.state != ParserState::Closed;
+        let may_bring_next = |it: &Incoming| match it.large_body_bytes() {
+            Some(_) => it.is_at(self.offset),
+            None => it.buffered.is_empty() && it.state != ParserState::Closed,
+        };
         if total == 0 && max_bytes > 0 && !self.connections.iter().any(may_bring_next) {
             return Err(Malformed("no connection has the next part of the stream"));
         }
@@ -193,6 +229,19 @@ impl Reassembler {
 }
 
 impl Incoming {
+    /// Whether the next byte that is read from it belongs at this place in the stream, with none buffered before it.
+    fn is_at(&self, offset: u32) -> bool {
+        self.offset == offset && self.buffered.is_empty()
+    }
+
+    /// What has yet to be read of a large chunk.
+    fn large_body_bytes(&self) -> Option<usize> {
+        match self.state {
+            ParserState::Body { missing_bytes } if self.has_large_chunk => Some(missing_bytes),
+            _ => None,
+        }
+    }
+
     /// Moves bytes to `partial`, and returns that once it is `wanted` long.
     fn gather(&mut self, bytes: &mut &[u8], wanted: usize) -> Option<SmallVec<[u8; PREFIX_BYTES]>> {
         let (taken, rest) = bytes.split_at((wanted - self.partial.len()).min(bytes.len()));
@@ -204,6 +253,7 @@ impl Incoming {
     fn handle_header(&mut self, header: &[u8; PREFIX_BYTES]) -> Result<(), Malformed> {
         let bytes = frame_bytes(header) & 0xff_ffff;
         let value = u32::from_le_bytes(*header.last_chunk().expect("a header is longer"));
+        self.has_large_chunk = header[3] == CHUNK_TAG && bytes >= MIN_IN_PLACE_BYTES;
         match (header[3], bytes) {
             _ if is_frame(header) => {
                 self.buffer(header);

@@ -29,6 +29,7 @@ struct Pipe {
     signals: Vec<Signal>,
     /// How much a connection takes of a chunk that it is offered, and a reader of one that has just come.
     at_once_bytes: usize,
+    in_place_bytes: usize,
 }
 
 impl Pipe {
@@ -71,6 +72,14 @@ impl Pipe {
     }
 
     fn receive(&mut self, connection: usize, max_bytes: usize) -> usize {
+        if let Some((_, missing_bytes)) = self.reassembler.next_body().filter(|(next, _)| *next == connection)
+        {
+            let bytes = self.wires[connection].len().min(max_bytes).min(missing_bytes);
+            self.received.extend(self.wires[connection].drain(..bytes));
+            self.reassembler.skip_body(bytes);
+            self.in_place_bytes += bytes;
+            return bytes;
+        }
         let bytes = self.wires[connection].len().min(max_bytes).min(self.reassembler.room(connection));
         let read = Vec::from_iter(self.wires[connection].drain(..bytes));
         let direct = if connection == 0 && self.reassembler.is_direct() {
@@ -203,6 +212,20 @@ fn a_stalled_connection_is_passed_over_and_bounds_what_the_others_buffer() {
 }
 
 #[test]
+fn large_chunks_are_read_in_place_in_whatever_order_they_arrive() {
+    let (mut pipe, now, stream) = (Pipe::of(4), Time::default(), frames([16 << 20]));
+    pipe.striper.handle_congestion(now, 100 << 20);
+    let mut left = &stream[..];
+    while pipe.received.len() < stream.len() {
+        left = &left[pipe.write(now, left)..];
+        [3, 1, 2, 0].into_iter().for_each(|at| _ = pipe.send(at, usize::MAX) + pipe.receive(at, 100_000));
+        pipe.deliver(usize::MAX);
+    }
+    assert!(pipe.received == stream);
+    assert!(pipe.in_place_bytes > stream.len() * 7 / 10, "{}", pipe.in_place_bytes);
+}
+
+#[test]
 fn a_receiver_that_takes_nothing_holds_little_of_the_senders_memory() {
     let (mut pipe, stream) = (Pipe::of(MAX_CONNECTIONS), frames([16 << 20]));
     pipe.striper.handle_congestion(Time::default(), 100 << 20);
@@ -221,6 +244,7 @@ fn a_hostile_sender_gets_an_error() {
     };
     assert!(!refuses(&[1, 0, 0, CHUNK_TAG, 0, 0, 0, 0, 7]));
     assert!(refuses(&[1, 0, 0, CHUNK_TAG, 9, 0, 0, 0, 7]), "it leaves a gap that nothing can fill");
+    assert!(refuses(&[0, 0, 1, CHUNK_TAG, 9, 0, 0, 0]), "so does a large chunk, which is never read");
     assert!(refuses(&[0, 0, 0, CHUNK_TAG, 0, 0, 0, 0]));
     assert!(refuses(&[0, 0, 9, CHUNK_TAG, 0, 0, 0, 0]));
     assert!(refuses(&[0, 1, 0, SIGNAL_TAG, 0, 0, 0, 0]));
