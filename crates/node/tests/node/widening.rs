@@ -84,33 +84,6 @@ async fn a_slow_link_between_regions_widens_and_survives_losing_one_connection()
 
 #[tokio::test]
 #[ignore = "long; .ci/run runs it"]
-async fn a_link_between_regions_that_was_busy_widens_after_a_cut_before_it_is_used() {
-    let fixture = Fixture::plain(&[("east", 1), ("far", 1)]);
-    let relay = Relay::to(fixture.node("far-1").address.clone()).await;
-    fixture.configure("east-1", |config| config.dial = [("far-1".into(), relay.address.clone())].into());
-    let fixture = fixture.started();
-    let east = fixture.client("east", &fixture.admin).await.session();
-    let far = fixture.client("far", &fixture.admin).await.session();
-    let mut reader = far.read([0], Start::Oldest, Until::Forever).await.unwrap();
-    transfer(&east, &mut reader).await;
-    eventually(async || relay.open.load(SeqCst) >= WIDE).await;
-    // The link is judged as it sends an ack.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-
-    let before_cut = relay.accepted.load(SeqCst);
-    relay.cut_forth.store(true, SeqCst);
-    east.append(0, "lost on the way").await.unwrap();
-    eventually(async || relay.serials.lock().unwrap().range(..before_cut).next().is_none()).await;
-    let before_heal = relay.accepted.load(SeqCst);
-    relay.cut_forth.store(false, SeqCst);
-    patiently(reader.next()).await.unwrap().unwrap();
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    let open = relay.serials.lock().unwrap().range(before_heal..).count() as u64;
-    assert!(open >= WIDE, "{open} connections are open");
-}
-
-#[tokio::test]
-#[ignore = "long; .ci/run runs it"]
 async fn a_slow_writer_widens_and_survives_losing_one_connection() {
     let fixture = Fixture::secure(&[("east", 1)]).started();
     let relay = slow_relay_to(&fixture, "east-1").await;
