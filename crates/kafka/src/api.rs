@@ -108,6 +108,7 @@ pub async fn begin(
             if is_understood(&request)
                 && let Ok(ApiVersionsRequest { client_software_name, .. }) = request.decode()
             {
+                caller.peer.note_software(&client_software_name);
                 caller.unacknowledged.note_software(&client_software_name);
             }
             list_versions(&request)

@@ -13,6 +13,7 @@ use kafka_protocol::ResponseError;
 use sennit::{ProducerBatch, ProducerId, RecordSequence, RichEntry};
 use sennit_wire::{checksum, checksum64, put_varint, take_varint, varint_width};
 
+use crate::compression::Codec;
 use crate::failure::Failure;
 
 pub type Record<'a> = RichEntry<&'a [u8]>;
@@ -144,7 +145,7 @@ fn parse_record(mut encoded: &[u8], base_timestamp_ms: i64) -> Option<Record<'_>
     input.is_empty().then_some(Record { key, data, timestamp_ms, headers })
 }
 
-/// An uncompressed batch for a consumer.
+/// A batch for a consumer.
 pub struct BatchWriter {
     bytes: Vec<u8>,
     base_offset: u64,
@@ -155,6 +156,9 @@ pub struct BatchWriter {
     offsets: i32,
     /// Consumers then give all of its records one timestamp, and say that it is the log's.
     has_log_time: bool,
+    /// What it should be compressed with, and what it has been.
+    pub wanted_codec: Option<Codec>,
+    codec: Option<Codec>,
 }
 
 impl BatchWriter {
@@ -169,6 +173,8 @@ impl BatchWriter {
             count: 0,
             offsets: 0,
             has_log_time: false,
+            wanted_codec: None,
+            codec: None,
         }
     }
 
@@ -237,6 +243,15 @@ impl BatchWriter {
         self.offsets += 1;
     }
 
+    pub fn records(&self) -> &[u8] {
+        &self.bytes[HEADER_BYTES..]
+    }
+
+    /// Takes its [records](Self::records), compressed. No more may be pushed.
+    pub fn replace_records(&mut self, codec: Codec, compressed: &[u8]) {
+        (self.bytes, self.codec) = ([&self.bytes[..HEADER_BYTES], compressed].concat(), Some(codec));
+    }
+
     /// With no offsets, there is no batch.
     pub fn finish(mut self) -> Vec<u8> {
         if self.is_empty() {
@@ -244,7 +259,8 @@ impl BatchWriter {
         }
         let (mut front, summed) = self.bytes.split_at_mut(SUMMED_FROM);
         let mut header = &mut summed[..];
-        header.put_i16(if self.has_log_time { LOG_APPEND_TIME } else { 0 });
+        let codec = self.codec.map_or(0, |codec| codec as i16);
+        header.put_i16(codec | if self.has_log_time { LOG_APPEND_TIME } else { 0 });
         header.put_i32(self.offsets - 1);
         header.put_i64(self.base_timestamp_ms);
         header.put_i64(self.max_timestamp_ms);

@@ -1,15 +1,60 @@
 //! Kafka's four kinds of compression. Each is undone only up to a limit, since a small batch can hold gigabytes.
 
 use std::borrow::Cow;
-use std::io::{self, Read};
+use std::cell::RefCell;
+use std::io::{self, Read, Write};
 
 use kafka_protocol::ResponseError;
+use lz4_flex::frame::{BlockSize, FrameEncoder, FrameInfo};
 
 use crate::failure::Failure;
 
 /// Java's clients wrap Snappy's blocks in the framing of xerial's library. Others send one bare block.
 pub const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const XERIAL_HEADER_BYTES: usize = 16;
+
+/// With the numbers that batches give them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Codec {
+    Gzip = 1,
+    Snappy = 2,
+    Lz4 = 3,
+    Zstd = 4,
+}
+
+thread_local! {
+    /// To make one of these costs more than to compress a small batch.
+    static SNAPPY: RefCell<snap::raw::Encoder> = snap::raw::Encoder::new().into();
+    static LZ4: RefCell<FrameEncoder<Vec<u8>>> =
+        FrameEncoder::with_frame_info(FrameInfo::new().block_size(BlockSize::Max64KB), Vec::new()).into();
+    static ZSTD: RefCell<zstd::bulk::Compressor<'static>> =
+        zstd::bulk::Compressor::new(1).expect("there is such a level").into();
+}
+
+impl Codec {
+    pub fn numbered(number: u8) -> Option<Self> {
+        [Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd].into_iter().find(|codec| *codec as u8 == number)
+    }
+
+    /// At its fastest level.
+    pub fn compress(self, plain: &[u8]) -> Vec<u8> {
+        let compress = || match self {
+            Self::Gzip => {
+                let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+                encoder.write_all(plain)?;
+                encoder.finish()
+            }
+            Self::Snappy => Ok(SNAPPY.with_borrow_mut(|encoder| encoder.compress_vec(plain))?),
+            Self::Lz4 => LZ4.with_borrow_mut(|encoder| {
+                encoder.write_all(plain)?;
+                encoder.try_finish()?;
+                Ok(std::mem::take(encoder.get_mut()))
+            }),
+            Self::Zstd => ZSTD.with_borrow_mut(|encoder| encoder.compress(plain)),
+        };
+        compress().expect("writing to memory cannot fail")
+    }
+}
 
 pub fn decompress(codec: i16, input: &[u8], limit: usize) -> Result<Cow<'_, [u8]>, Failure> {
     let output = match codec {

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::packing::Packing;
 use crate::read_ahead::{Opening, ReadAhead};
 use crate::source::Source;
 use crate::window::{ConsumerId, Ending, Window};
@@ -32,6 +33,7 @@ struct ReadersKey {
     is_merged: bool,
     consumed: Option<Bytes>,
     restorer: Option<String>,
+    packing: Packing,
     overrule_mark: u64,
 }
 
@@ -66,6 +68,7 @@ impl Cursor {
             is_merged: source.is_merged(),
             consumed: source.consumed.as_ref().map(Wire::to_bytes),
             restorer: source.changelog.as_ref().map(|it| it.instance.clone()),
+            packing: source.packing,
             overrule_mark: opening.offsets.overrule_mark(),
         };
         let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);

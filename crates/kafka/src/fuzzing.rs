@@ -1,13 +1,10 @@
 //! The parsers without a broker, and inputs that they accept, for `testing/fuzz`.
 
-use std::io::Write;
-
-use anyhow::Result;
 use futures::FutureExt;
 use kafka_protocol::messages::{self, ApiKey};
 
 use crate::batch::{Batch, BatchWriter, HEADER_BYTES, Record, SUMMED_FROM, seal};
-use crate::compression::{XERIAL_MAGIC, decompress};
+use crate::compression::{Codec, XERIAL_MAGIC, decompress};
 use crate::frame::Prefix;
 
 const MAX_BYTES: usize = 16 << 10;
@@ -119,20 +116,8 @@ pub fn sample_batches() -> Vec<Vec<u8>> {
 }
 
 pub(crate) fn compressed_every_way(plain: &[u8]) -> [(i16, Vec<u8>); 5] {
-    let compress = || -> Result<_> {
-        let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-        let mut lz4 = lz4_flex::frame::FrameEncoder::new(Vec::new());
-        gzip.write_all(plain)?;
-        lz4.write_all(plain)?;
-        let snappy = snap::raw::Encoder::new().compress_vec(plain)?;
-        let xerial = [XERIAL_MAGIC, &[0; 8], &(snappy.len() as u32).to_be_bytes(), &snappy].concat();
-        Ok([
-            (1, gzip.finish()?),
-            (2, snappy),
-            (2, xerial),
-            (3, lz4.finish()?),
-            (4, zstd::encode_all(plain, 1)?),
-        ])
-    };
-    compress().expect("writing to memory cannot fail")
+    let (snappy, compressed) =
+        (Codec::Snappy.compress(plain), |codec: Codec| (codec as i16, codec.compress(plain)));
+    let xerial = [XERIAL_MAGIC, &[0; 8], &(snappy.len() as u32).to_be_bytes(), &snappy].concat();
+    [compressed(Codec::Gzip), (2, snappy), (2, xerial), compressed(Codec::Lz4), compressed(Codec::Zstd)]
 }

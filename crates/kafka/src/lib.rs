@@ -22,6 +22,7 @@
 //! | `in_flight` | Is a producer held back by its own limit? |
 //! | `base_offset` | Which offset is a stored batch acknowledged with? |
 //! | `produce` | How does a batch become entries? |
+//! | `packing` | Which codec does a consumer get? |
 //! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
 //! | `time_index` | Which record is the first since a time? |
 //! | `cursor`, `log_start`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
@@ -55,6 +56,7 @@ mod list_offsets;
 mod log_start;
 mod metadata;
 mod offset_map;
+mod packing;
 mod partition;
 mod peer;
 mod presence;

@@ -230,6 +230,10 @@ pub fn has_log_times(topic: &Topic) -> bool {
     topic.configs().get(TIMESTAMP_TYPE).is_some_and(|it| it.trim() == "LogAppendTime")
 }
 
+pub fn compression(topic: &Topic) -> &str {
+    topic.configs().get(COMPRESSION).map_or("producer", |it| it.trim())
+}
+
 /// What a topic's own configs ask of the batches that Kafka's producers send to it.
 pub struct BatchRules {
     /// As it was sent, and so perhaps compressed.

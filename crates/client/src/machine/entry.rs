@@ -190,6 +190,13 @@ impl Entry {
         RichEntry { key, data, timestamp_ms, headers: shown_headers(decoded).collect() }
     }
 
+    /// What [`Run::mark_kafka_codec`](crate::Run::mark_kafka_codec) noted, or 0.
+    #[doc(hidden)]
+    #[inline]
+    pub fn kafka_codec(&self) -> u8 {
+        sennit_wire::marked_codec(self.metadata())
+    }
+
     /// The size of its data, key and headers.
     #[inline]
     pub fn bytes(&self) -> usize {

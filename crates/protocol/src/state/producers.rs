@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use sennit_wire::{
     Principal, ProducerBatch, ProducerId, RecordSequence, Refusal, RunHeader, Shard, Stamp, TopicId, Wire,
-    batch_entries, checksum64,
+    batch_entries, checksum_without_codec,
 };
 
 use super::legacy::AddedToRow;
@@ -187,7 +187,8 @@ impl Producers {
         }
         let ends =
             Vec::from_iter(row.batches.0.iter().filter_map(|it| it.last_entries).flat_map(<[u64; 2]>::from));
-        let has_an_end = batch_entries(entries).flatten().any(|(_, entry)| ends.contains(&checksum64(entry)));
+        let has_an_end =
+            batch_entries(entries).flatten().any(|(_, entry)| ends.contains(&checksum_without_codec(entry)));
         if has_an_end { Err(Refusal::Renumbered) } else { Ok(()) }
     }
 
@@ -379,7 +380,12 @@ mod tests {
     }
 
     fn kafka_batch(first: u32, entries: u32, digest: u64) -> ProducerBatch {
-        ProducerBatch { first, entries, digest, last_entries: Some((0, checksum64(&[digest as u8]))) }
+        ProducerBatch {
+            first,
+            entries,
+            digest,
+            last_entries: Some((0, checksum_without_codec(&[digest as u8]))),
+        }
     }
 
     /// BUG-3051.

@@ -102,7 +102,14 @@ impl Run {
 
     /// For [`ProducerBatch::last_entries`].
     pub fn checksum_of_last_entry(&self) -> u64 {
-        checksum64(&self.encoded[self.last_entry_at..])
+        sennit_wire::checksum_without_codec(&self.encoded[self.last_entry_at..])
+    }
+
+    /// Notes how a Kafka producer had compressed the entry that was just pushed.
+    #[doc(hidden)]
+    #[inline]
+    pub fn mark_kafka_codec(&mut self, codec: u8) {
+        sennit_wire::mark_codec(&mut self.encoded[self.last_entry_at..], codec);
     }
 
     /// Says that its producer has had the answers to all of its batches before this place. Otherwise the first batch of a
