@@ -275,3 +275,36 @@ fn a_successor_knows_each_members_host() {
     group.fail_over();
     assert_eq!(group.members.describe().members[2].client_host.as_str(), "/c");
 }
+
+/// BUG-4571.
+#[test]
+fn a_dead_members_session_ends_however_often_the_coordinator_changes() {
+    let mut group = Group::stable();
+    group.wait(SESSION_S - 4);
+    assert_eq!(group.heartbeat("b", 2), Ok(()));
+    (0..3).for_each(|_| group.fail_over());
+    group.wait(3);
+    assert_eq!(group.heartbeat("b", 2), Ok(()));
+    group.wait(1);
+    assert_eq!(group.heartbeat("a", 2), Err(UnknownMemberId));
+}
+
+#[test]
+fn a_heartbeat_waits_for_the_log_only_if_it_ends_a_silence_that_was_noted() {
+    let mut group = Group::stable();
+    let before = group.members.revision();
+    group.wait(4);
+    assert_eq!([group.heartbeat("a", 2), group.heartbeat("b", 2)], [Ok(()); 2]);
+    assert_eq!((group.members.revision(), group.members.revision_due_to("a")), (before, 0));
+    group.wait(7);
+    let noted = group.members.revision();
+    assert_eq!([group.commit("a", 2), group.heartbeat("a", 2), group.heartbeat("b", 2)], [Ok(()); 3]);
+    assert!(before < noted && noted < group.members.revision_due_to("a"));
+
+    let returned = group.members.revision();
+    group.wait(7);
+    assert_eq!(group.members.revision(), returned, "that is now their usual interval");
+    group.fail_over();
+    group.wait(SESSION_S - 1);
+    assert_eq!(group.heartbeat("a", 2), Ok(()));
+}
