@@ -589,6 +589,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4504](bug-4504-a-bookmark-from-a-missing-lane-waited.md) | low | fixed | A bookmark from a lane that the region lacks waited until its timeout |
 | [4550](bug-4550-a-pause-of-the-disks-thread-shrank-the-window-for-copies.md) | medium | fixed | A pause of the disk's thread shrank the window for copies |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
+| [4571](bug-4571-each-new-coordinator-renewed-a-dead-kafka-member.md) | medium | fixed | Each new coordinator renewed a dead Kafka member |
 
 <!-- end -->
 
