@@ -57,6 +57,7 @@ mod heals;
 mod lifetimes;
 mod limits;
 mod liveness;
+mod overload;
 mod policy;
 mod readers;
 mod refill;

@@ -192,6 +192,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
         let timed = contention::run(seed, choices, delays);
         tally.evidence.insert((Promise::Guarded, "rivals for tags timed"), timed);
     }
+    if crate::overload::is_in(seed) {
+        let offered = crate::overload::run(seed, choices, delays);
+        tally.evidence.insert((Promise::Durable, "appends offered in an overload"), offered);
+    }
     if Restores::is_in(seed) {
         let judged = Restores::run(seed, choices);
         tally.evidence.insert((Promise::Durable, "states and groups resumed after a restore"), judged);
