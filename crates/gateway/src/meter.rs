@@ -1,7 +1,7 @@
 //! What a token sends and reads through this node, and the quotas that slow it.
 //!
 //! Signal: the token's bytes, as they cross the port that its client is connected to. All three ports share one [`Meter`].
-//! Action: once its bucket is empty, its connections queue, and each passes one request or page in its turn.
+//! Action: once its bucket is empty, its connections queue, and share the rate equally.
 //! Gauge:  `sennit_token_throttled_seconds_total`.
 //! See:    journal/780.
 
@@ -12,6 +12,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sennit_wire::{Time, TokenBucket};
 use tokio::time::{Instant, sleep};
+
+use crate::fair_lock::{FairGuard, FairLock, Flow};
 
 /// A token may save up what its quota allows in this long.
 const BURST: Duration = Duration::from_millis(500);
@@ -26,9 +28,9 @@ pub enum Traffic {
     Reads,
 }
 
-/// One token's, on one node. The default counts and limits nothing.
+/// One token's, on one node, as one of its connections has it. The default counts and limits nothing.
 #[derive(Clone, Default)]
-pub struct Meter(Option<Arc<Counts>>);
+pub struct Meter(Option<Arc<Counts>>, Flow);
 
 #[derive(Default)]
 struct Counts {
@@ -41,8 +43,8 @@ struct Gate {
     bytes_per_s: AtomicU64,
     bucket: Mutex<TokenBucket>,
     created: Instant,
-    /// Only its holder watches the bucket. The others wait in order.
-    queue: tokio::sync::Mutex<()>,
+    /// Only its holder watches the bucket. The others wait.
+    queue: FairLock,
     bytes: AtomicU64,
     throttled_us: AtomicU64,
 }
@@ -51,7 +53,7 @@ struct Gate {
 pub struct Passage<'a> {
     meter: &'a Meter,
     traffic: Traffic,
-    _first: Option<tokio::sync::MutexGuard<'a, ()>>,
+    _first: Option<FairGuard>,
 }
 
 impl Default for Gate {
@@ -83,7 +85,11 @@ impl Gate {
 
 impl Meter {
     pub fn counting() -> Self {
-        Self(Some(Arc::default()))
+        Self(Some(Arc::default()), Flow::new())
+    }
+
+    pub fn for_new_connection(&self) -> Self {
+        Self(self.0.clone(), Flow::new())
     }
 
     pub fn is_counting(&self) -> bool {
@@ -122,7 +128,7 @@ impl Meter {
     /// Whether more would have to wait.
     pub fn is_throttled(&self, traffic: Traffic) -> bool {
         let limited = self.gate(traffic).filter(|gate| gate.quota().is_some());
-        limited.is_some_and(|gate| gate.queue.try_lock().is_err() || !gate.debt().is_zero())
+        limited.is_some_and(|gate| gate.queue.is_held() || !gate.debt().is_zero())
     }
 
     /// Counts the bytes, unless they would have to wait.
@@ -136,15 +142,15 @@ impl Meter {
 
     /// Waits until the bytes may pass, and then [charges](Self::charge) them. It is safe to cancel.
     pub async fn admit(&self, traffic: Traffic, bytes: usize) -> Duration {
-        self.passage(traffic).await.charge(bytes)
+        self.passage(traffic, bytes).await.charge(bytes)
     }
 
-    /// The same, for bytes that can be counted only afterwards.
-    pub async fn passage(&self, traffic: Traffic) -> Passage<'_> {
+    /// The same, for bytes that can be counted only afterwards. The guess decides only its place in the queue.
+    pub async fn passage(&self, traffic: Traffic, guessed_bytes: usize) -> Passage<'_> {
         let Some(gate) = self.gate(traffic).filter(|gate| gate.quota().is_some()) else {
             return Passage { meter: self, traffic, _first: None };
         };
-        let first = gate.queue.lock().await;
+        let first = gate.queue.lock(self.1, guessed_bytes).await;
         while let Some(debt) = Some(gate.debt()).filter(|it| !it.is_zero()) {
             let wait = debt.clamp(MIN_SLEEP, MAX_SLEEP);
             sleep(wait).await;
@@ -182,23 +188,23 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn connections_share_the_quota_in_turn() {
+    async fn connections_share_the_quota_by_bytes() {
         let meter = Meter::counting();
         meter.set_quota(Traffic::Appends, Some(100_000));
-        let flood = async |_| {
-            let mut passed = 0;
+        let flood = async |bytes| {
+            let (meter, mut passed) = (meter.for_new_connection(), 0);
             let send = async {
                 loop {
-                    meter.admit(Traffic::Appends, 1000).await;
-                    passed += 1;
+                    meter.admit(Traffic::Appends, bytes).await;
+                    passed += bytes;
                 }
             };
             timeout(Duration::from_secs(10), send).await.ok();
             passed
         };
-        let passed = join_all((0..4).map(flood)).await;
-        assert!(passed.iter().all(|it| (245..=305).contains(it)), "{passed:?}");
-        assert!((1_049_000..=1_052_000).contains(&meter.bytes(Traffic::Appends)));
+        let passed = join_all([1000, 1000, 2000, 8000].map(flood)).await;
+        assert!(passed.iter().all(|it| (235_000..=305_000).contains(it)), "{passed:?}");
+        assert!((1_049_000..=1_059_000).contains(&meter.bytes(Traffic::Appends)));
         assert!(meter.try_admit(Traffic::Reads, 1 << 30) && meter.try_admit(Traffic::Reads, 1));
     }
 

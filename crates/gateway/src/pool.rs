@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use sennit_wire::{Principal, Shares};
 use tokio::sync::Notify;
 
-use crate::has_files_to_spare;
+use crate::{Refusals, has_files_to_spare};
 
 pub struct Pool {
     capacity: usize,
@@ -31,6 +31,7 @@ pub struct Pool {
 pub struct PoolMetrics {
     pub used: Gauge,
     pub evictions: Counter,
+    pub refusals: Refusals,
 }
 
 /// A connection, as a pool knows it.
@@ -94,7 +95,11 @@ impl Pool {
         let may_grow = has_files_to_spare();
         let state = &mut *self.state.lock();
         let capacity = if may_grow { self.capacity } else { state.shares.total() };
-        self.make_room(state, holder.principal, 1, capacity).then(|| self.grant(state, holder, 1))
+        if !self.make_room(state, holder.principal, 1, capacity) {
+            self.metrics.refusals.record(state.shares.total());
+            return None;
+        }
+        Some(self.grant(state, holder, 1))
     }
 
     /// A connection that the holder can do without. It evicts nobody, and leaves half the pool to those who cannot.

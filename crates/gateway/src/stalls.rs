@@ -28,6 +28,8 @@ struct State {
     /// How many stalls have been noticed, and how many have ended. One lasts until each connection has run again.
     noticed: u64,
     ended: u64,
+    /// Which of them was the last that was not short.
+    last_long: u64,
 }
 
 impl Stalls {
@@ -63,12 +65,15 @@ impl Stalls {
     fn update(&self) -> State {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         if state.ran_at.is_some_and(|ran_at| now - ran_at >= CALLERS_PATIENCE) {
-            state.noticed += 1;
-        }
-        if state.ended < state.noticed {
-            state.ended_at = Some(now);
+            state.last_long = state.noticed + 1;
         }
         if state.ran_at.is_some_and(|ran_at| now - ran_at >= SHORT_STALL) {
+            state.noticed += 1;
+        }
+        if state.ended < state.last_long {
+            state.ended_at = Some(now);
+        }
+        if state.ended < state.noticed {
             state.short_ended_at = Some(now);
         }
         state.ran_at = Some(now);
@@ -93,7 +98,9 @@ mod tests {
         let connect = |_| {
             let stalls = stalls.clone();
             spawn_local(take_turns(|| Some(Principal(7)), async move {
-                let is_doubted = stalls.may_have_held(Instant::now());
+                // Without the second, a connection could move to another thread, which knows nothing of the stall.
+                let is_doubted =
+                    stalls.may_have_held(Instant::now()) && stalls.delayed_until(Instant::now()).is_some();
                 std::thread::sleep(BACKLOG_TIME / 3);
                 is_doubted
             }))

@@ -14,9 +14,9 @@ use crate::producer_ids::ProducerIds;
 use crate::time_index::TimeIndexes;
 use crate::unacknowledged::Unacknowledged;
 
-const MAX_CONNECTIONS: u64 = 16_384;
+const MAX_CONNECTIONS: u64 = 50_000;
 /// Connections may hold one in this many of the files that the process may open.
-const FILES_PER_CONNECTION: u64 = 16;
+const FILES_PER_CONNECTION: u64 = 2;
 /// For requests that are arriving, or have yet to be answered.
 const MAX_REQUEST_BYTES: usize = 256 << 20;
 /// For what requests grow by when they are decoded, and for answers to other requests than fetches.

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{Abortable, Pending, abortable, pending, ready, try_join3};
 use kafka_protocol::messages::ApiKey;
 use sennit_gateway::{
-    Balancer, Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls, Traffic,
+    Balancer, Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket, Stalls, Traffic, take_turns,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
@@ -137,7 +137,8 @@ impl Connection {
     /// Serves it until it ends, or has been passed to another thread. It moves only when all of its requests have been
     /// answered, so it is as if it had called another broker.
     pub async fn serve(mut self, thread: Rc<Thread>) {
-        match self.serve_here(&thread).await {
+        let principal = self.holder.principal;
+        match take_turns(|| Some(principal), self.serve_here(&thread)).await {
             Ok(Move { to, prefix }) => {
                 debug!(address = %self.address, to, "moved a Kafka connection to another thread");
                 thread.inboxes[to].send(Self { prefix: Some(prefix), ..self }).ok();

@@ -19,10 +19,11 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const ANSWERS_PER_SECOND: u64 = 10;
 
 /// Waits for a fetch's turn, and says how many bytes of records it may have.
-pub async fn await_fetch(meter: &Meter) -> (Option<Passage<'_>>, usize) {
+pub async fn await_fetch(meter: &Meter, ready_bytes: usize) -> (Option<Passage<'_>>, usize) {
     let Some(bytes_per_s) = meter.quota(Traffic::Reads) else { return (None, usize::MAX) };
-    match timeout(FETCH_TIMEOUT, meter.passage(Traffic::Reads)).await {
-        Ok(passage) => (Some(passage), (bytes_per_s / ANSWERS_PER_SECOND) as usize),
+    let most_bytes = (bytes_per_s / ANSWERS_PER_SECOND) as usize;
+    match timeout(FETCH_TIMEOUT, meter.passage(Traffic::Reads, ready_bytes.min(most_bytes))).await {
+        Ok(passage) => (Some(passage), most_bytes),
         Err(_) => (None, 0),
     }
 }

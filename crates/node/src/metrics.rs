@@ -18,7 +18,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit::{GroupError, GroupStatus, TopicSize};
-use sennit_gateway::{Meter, PoolMetrics};
+use sennit_gateway::{Meter, PoolMetrics, Refusals};
 use sennit_protocol::{Channel, QueueSize};
 use sennit_transport::StripedStream;
 use sennit_wire::{
@@ -48,6 +48,8 @@ pub struct Metrics {
     append_seconds: Histogram,
     pool_used: Family<PoolLabel, Gauge>,
     pool_evictions: Family<PoolLabel, Counter>,
+    pool_refusals: Family<PoolLabel, Counter>,
+    refusals: Mutex<Vec<Refusals>>,
     link_connections: Family<LinkLabels, Gauge>,
     link_connection_rate: Family<LinkLabels, Gauge>,
     link_delivered_bytes: Family<LinkLabels, Counter>,
@@ -179,6 +181,8 @@ impl Default for Metrics {
             append_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 16)),
             pool_used: Family::default(),
             pool_evictions: Family::default(),
+            pool_refusals: Family::default(),
+            refusals: Mutex::default(),
             link_connections: Family::default(),
             link_connection_rate: Family::default(),
             link_delivered_bytes: Family::default(),
@@ -191,7 +195,14 @@ impl Metrics {
     pub fn pool(&self, name: &'static str) -> PoolMetrics {
         let label = [("pool", name)];
         let used = self.pool_used.get_or_create(&label).clone();
-        PoolMetrics { used, evictions: self.pool_evictions.get_or_create(&label).clone() }
+        let refusals = Refusals::new(name, self.pool_refusals.get_or_create(&label).clone());
+        self.refusals.lock().push(refusals.clone());
+        PoolMetrics { used, evictions: self.pool_evictions.get_or_create(&label).clone(), refusals }
+    }
+
+    /// Those that have lately refused a connection.
+    pub fn full_pools(&self) -> Vec<String> {
+        self.refusals.lock().iter().filter_map(Refusals::recent).map(Into::into).collect()
     }
 
     pub fn link(&self, peer: String, channel: Channel) -> LinkMetrics {
@@ -261,6 +272,11 @@ impl Metrics {
             "pool_evictions",
             "Connections closed to give another token its share",
             self.pool_evictions.clone(),
+        );
+        registry.register(
+            "pool_refusals",
+            "New connections refused because their port had as many as it may",
+            self.pool_refusals.clone(),
         );
         registry.register("link_connections", "TCP connections to the peer", self.link_connections.clone());
         registry.register(

@@ -12,7 +12,7 @@ pub struct Report {
     pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
-    /// These eight are filled in by the process around the protocol.
+    /// These nine are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
     pub peak_rss_bytes: u64,
@@ -21,6 +21,8 @@ pub struct Report {
     pub refused_files: Vec<String>,
     /// Its tokens or its certificate have just changed on disk, and it has yet to take them up or refuse them.
     pub has_unread_files: bool,
+    /// Its pools of connections that have refused one in the last minute, as the metrics name them.
+    pub full_pools: Vec<String>,
     /// For each node that turns this one away for its version: its region, and the version that it speaks.
     pub other_versions: Vec<(Origin, u32)>,
     pub twins: Vec<TwinReport>,

@@ -383,6 +383,7 @@ impl Status {
         status.problems.extend(settings::unset_regions(&living));
         status.problems.extend(settings::refused_files(&living));
         status.problems.extend(settings::differing_files(&living));
+        status.warnings.extend(settings::full_ports(&living));
         status.warnings.extend(status.describe_upgrade());
         status.judge();
         status

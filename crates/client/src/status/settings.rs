@@ -74,6 +74,19 @@ pub(super) fn refused_files(regions: &[&RegionReports]) -> Vec<String> {
     }))
 }
 
+/// Each port that has lately refused a connection. Any one token can cause that, so it leaves the cluster healthy.
+pub(super) fn full_ports(regions: &[&RegionReports]) -> Vec<String> {
+    let nodes = regions.iter().flat_map(|region| region.members());
+    Vec::from_iter(nodes.flat_map(|(node, report)| {
+        report.full_pools.iter().map(move |pool| {
+            format!(
+                "{node} has refused new clients in the last minute, since its pool `{pool}` is full; see its limit on \
+                 open files, or add nodes"
+            )
+        })
+    }))
+}
+
 /// Each node whose files say something else than most of those that they must agree with.
 pub(super) fn differing_files(regions: &[&RegionReports]) -> Vec<String> {
     let everyone: Vec<_> = regions.iter().flat_map(|region| region.members()).collect();

@@ -240,7 +240,7 @@ impl Tokens {
         // Only a token that was issued is decoded.
         let (key, in_force) = (key_of(&hash(token?)), self.in_force.read());
         let Listing { fingerprint, name, .. } = in_force.get(&key)?;
-        let meter = self.meters.read()[name].clone();
+        let meter = self.meters.read()[name].for_new_connection();
         Some(Authorization { fingerprint: *fingerprint, grants: token?.parse::<Token>().ok()?.grants, meter })
     }
 

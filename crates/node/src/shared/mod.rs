@@ -84,6 +84,7 @@ impl Shared {
         report
             .refused_files
             .extend(self.tls.as_ref().is_some_and(Tls::is_file_refused).then(|| "certificate".into()));
+        report.full_pools = self.metrics.full_pools();
         report.twins = self.peers.twins(&self.directory);
         report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
         report.files.push(regions_setting(self.cluster.get()));

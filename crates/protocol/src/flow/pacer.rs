@@ -240,30 +240,29 @@ impl Pacer {
     }
 }
 
-/// It may be overdrawn by one message, and is then empty until that is paid off.
+/// One of bytes, with the burst and the debt that background work may have.
 #[derive(Default)]
-pub(crate) struct TokenBucket {
-    bytes: f64,
-    filled: Time,
-}
+pub(crate) struct TokenBucket(sennit_wire::TokenBucket);
 
 impl TokenBucket {
     /// Fills the bucket at this rate, and returns when it will have tokens.
     pub fn ready_at(&mut self, now: Time, bytes_per_s: u64) -> Time {
         let rate = bytes_per_s.max(1) as f64;
-        let elapsed = now - std::mem::replace(&mut self.filled, now);
-        let capacity = MIN_BURST_BYTES.max(rate * BURST.as_secs_f64());
-        let balance = self.bytes.max(-rate * MAX_DEBT.as_secs_f64());
-        self.bytes = capacity.min(balance + rate * elapsed.as_secs_f64());
-        if self.bytes > 0.0 { now } else { now + Duration::from_secs_f64((-self.bytes / rate).max(1e-4)) }
+        self.0.limit_debt(rate * MAX_DEBT.as_secs_f64());
+        self.0.fill(now, rate, MIN_BURST_BYTES.max(rate * BURST.as_secs_f64()));
+        if self.0.balance() > 0.0 {
+            now
+        } else {
+            now + self.0.time_in_debt(rate).max(Duration::from_micros(100))
+        }
     }
 
     pub fn spend(&mut self, bytes: u64) {
-        self.bytes -= bytes as f64;
+        self.0.spend(bytes as f64);
     }
 
     pub fn refund(&mut self, bytes: u64) {
-        self.bytes += bytes as f64;
+        self.0.spend(-(bytes as f64));
     }
 }
 

@@ -123,7 +123,11 @@ impl BufferBudget {
     fn release_in(&mut self, lane: Lane, sequence: Sequence, bytes: usize, wakers: &mut Vec<Waker>) {
         self.lane(lane).bytes[sequence as usize] -= bytes;
         if self.check(lane, sequence).is_ok() {
-            wakers.append(&mut self.lane(lane).waiting);
+            // The first to be woken takes the room, and is the first to wait again. So it must go to the back.
+            let waiting = &mut self.lane(lane).waiting;
+            let served = waiting.len().min(1);
+            waiting.rotate_left(served);
+            wakers.append(waiting);
         }
     }
 

@@ -168,7 +168,8 @@ impl Clients {
         let throttle = &client.throttle;
         loop {
             throttle.until(Throttle::has_appends).await;
-            let passage = client.authorization.meter.passage(Traffic::Appends).await;
+            let guess = throttle.appends.borrow().front().map_or(0, |it| it.message.len());
+            let passage = client.authorization.meter.passage(Traffic::Appends, guess).await;
             if throttle.heard_at.get().elapsed() >= THROTTLE_PAUSE_TIMEOUT {
                 drop(passage);
                 sleep(THROTTLE_NOTICE_INTERVAL).await;
@@ -191,11 +192,13 @@ impl Clients {
     }
 
     async fn release_pages(&self, client: &ClientConnection) -> Infallible {
+        let mut last_bytes = 0;
         loop {
             client.throttle.until(Throttle::has_pages).await;
-            let passage = client.authorization.meter.passage(Traffic::Reads).await;
+            let passage = client.authorization.meter.passage(Traffic::Reads, last_bytes).await;
             let HeldPart { flow, frame, .. } = client.throttle.pop_part().expect("only this takes parts");
-            passage.charge(size(&frame));
+            last_bytes = size(&frame);
+            passage.charge(last_bytes);
             self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
             client.outbox.wake_writer();
         }
