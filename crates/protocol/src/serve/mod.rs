@@ -1,6 +1,6 @@
 //! Answering clients from committed records. Nothing here can change a lane.
 
-mod allowance;
+pub(crate) mod allowance;
 pub(crate) mod reads;
 pub(crate) mod subscriptions;
 pub(crate) mod totals;
