@@ -162,6 +162,8 @@ Older entries use earlier words:
 | 721 | [A receipt stands for a ping](721-a-receipt-stands-for-a-ping.md) | In use |
 | 722 | [Clients move between threads by load](722-clients-move-by-load.md) | In use |
 | 780 | [Quotas](780-quotas.md) | In use |
+| 781 | [Fair shares by cost](781-fair-shares-by-cost.md) | In use |
+| 783 | [Overload in the seeds](783-overload-in-the-seeds.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
 
 ## Reading

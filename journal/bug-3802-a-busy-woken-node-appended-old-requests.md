@@ -8,7 +8,7 @@ The broker woke, and appended their old ones last. That was a regression. With 8
 **Cause.** [A request is doubted](bug-3053-a-woken-broker-carried-out-abandoned-requests.md) if it is read within a second of a stall's end. A connection could wait longer than that for its turn.
 
 **Fix.** A stall ends only once each connection that had work has run. A second independent test showed that a busy thread could still pass an old request to an idle one, so a connection now stays while it is in doubt.
-Its script still failed two of six runs, on busy cores. So Kafka's listener takes no turns any more, and the script then passed 16 of 16 on quieter ones. Why the turns still let it through was not traced.
+Its script still failed two of six runs, on busy cores. So Kafka's listener takes no turns any more, and the script then passed 16 of 16 on quieter ones. [781](781-fair-shares-by-cost.md) has since traced why, and put them back.
 
 **Cost.** A busy node refuses changes for that much longer after a pause.
 

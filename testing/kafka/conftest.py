@@ -72,10 +72,13 @@ class Cluster:
         return [range(first, end) for (_, first), (_, end) in zip(firsts, ends, strict=True)]
 
     def pool_use(self, node, pool):
+        return self.metric(node, "sennit_pool_used", pool)
+
+    def metric(self, node, name, label):
         [address] = [it["http"] for region in self.description["regions"] for it in region["nodes"] if it["name"] == node]
         with closing(HTTPConnection(address)) as connection:
             connection.request("GET", "/metrics")
-            [used] = re.findall(rf'sennit_pool_used.*"{pool}".* (\d+)', connection.getresponse().read().decode())
+            [used] = re.findall(rf'{name}.*"{label}".* (\d+)', connection.getresponse().read().decode())
         return int(used)
 
     def tune(self, region, setting):
@@ -98,12 +101,14 @@ class Cluster:
 
 
 @contextmanager
-def running(folder, *flags, mend=None):
-    """`mend` is a command that a resumed cluster needs before it can be healthy."""
+def running(folder, *flags, mend=None, files=None):
+    """`mend` is a command that a resumed cluster needs before it can be healthy. `files` limits each node's open files."""
     if not BINARY:
         pytest.skip("it needs Sennit's own cluster")
     log = folder / "dev.log"
     command = [BINARY, "dev", "--dir", folder, "--port", "0", *flags]
+    if files:
+        command = ["sh", "-c", f'ulimit -n {files} && exec "$@"', "sh", *command]
     with log.open("w") as out, subprocess.Popen(command, cwd=folder.parent, stdout=out, stderr=out) as process:
         try:
             if mend:
@@ -139,7 +144,7 @@ def cluster(tmp_path_factory):
 def own_cluster(tmp_path_factory):
     """Starts a cluster for this test alone, given the flags of `sennit dev`."""
     with ExitStack() as stack:
-        yield lambda *flags: stack.enter_context(running(tmp_path_factory.mktemp("dev"), *flags))
+        yield lambda *flags, **options: stack.enter_context(running(tmp_path_factory.mktemp("dev"), *flags, **options))
 
 
 @pytest.fixture
