@@ -163,6 +163,7 @@ Older entries use earlier words:
 | 722 | [Clients move between threads by load](722-clients-move-by-load.md) | In use |
 | 780 | [Quotas](780-quotas.md) | In use |
 | 781 | [Fair shares by cost](781-fair-shares-by-cost.md) | In use |
+| 782 | [A surcharge on floods of reads](782-a-surcharge-on-floods-of-reads.md) | Not kept |
 | 783 | [Overload in the seeds](783-overload-in-the-seeds.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
 

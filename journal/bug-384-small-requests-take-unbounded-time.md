@@ -58,4 +58,4 @@ These are the shares of its appends that another token kept, on a heavily loaded
 
 The last halved the answers to the awaited reads, and gained nothing clear. So the harm is the work that a token is allowed, and not the refusals.
 Only the fourth row meets the target. It was not kept, since `many-polls` needs about 14,000 requests a second from each node. A fix should tighten the limits only while a node waits for cores.
-[511](511-reads-give-way-while-cores-are-short.md) tried that, and it was not kept.
+[511](511-reads-give-way-while-cores-are-short.md) and [782](782-a-surcharge-on-floods-of-reads.md) tried that, and neither was kept.

@@ -38,7 +38,6 @@ type LinkLabels = [(&'static str, String); 2];
 pub struct Metrics {
     pub clients: Gauge,
     pub engine_has_own_thread: Gauge,
-    pub surcharged_tokens: Gauge,
     pub moved_clients: Counter,
     pub rejected: Counter,
     pub forbidden: Counter,
@@ -173,7 +172,6 @@ impl Default for Metrics {
         Self {
             clients: Gauge::default(),
             engine_has_own_thread: Gauge::default(),
-            surcharged_tokens: Gauge::default(),
             moved_clients: Counter::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
@@ -248,11 +246,6 @@ impl Metrics {
             "engine_has_own_thread",
             "1 while the protocol is too busy to share a thread with sockets",
             self.engine_has_own_thread.clone(),
-        );
-        registry.register(
-            "surcharged_tokens",
-            "Tokens whose floods of reads are being slowed, since cores are short and another token appends",
-            self.surcharged_tokens.clone(),
         );
         registry.register(
             "forbidden_requests",

@@ -109,7 +109,7 @@ impl Node {
             peers: Default::default(),
             version: server.version().into(),
             inbox: Default::default(),
-            read_pace: crate::shared::read_pace::ReadPace::new(),
+            read_pace: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             throttled: Pool::new(MAX_THROTTLED_BYTES, metrics.pool("throttled_bytes")),
             invitations: Default::default(),

@@ -67,12 +67,6 @@ fn thread_cpu_time() -> Duration {
     Duration::from_secs(3600 * HOURS.get())
 }
 
-/// How long this thread has been ready to run, and had no core. It is known only on Linux, and is zero elsewhere.
-pub fn thread_core_wait() -> Duration {
-    let figures = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(figures.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
-}
-
 pub struct ThreadLoad {
     since: Instant,
     cpu_time: Duration,

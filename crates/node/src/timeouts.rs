@@ -114,5 +114,3 @@ pub const READ_INTERVAL: Duration = Duration::from_micros(50);
 pub const READ_BURST: Duration = Duration::from_secs(1);
 /// A connection that has to wait for that waits this much longer, so that a flood does not wake the engine for each read.
 pub const READ_PAUSE: Duration = Duration::from_millis(10);
-/// Cores count as short for this long after they were, since the surcharge on a flood hides the shortage.
-pub const CORE_SHORTAGE_HOLD_DOWN: Duration = Duration::from_secs(10);

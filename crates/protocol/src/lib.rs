@@ -81,7 +81,6 @@ pub use keep::archive::restore;
 #[doc(hidden)]
 pub use lane::atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage, Urgency};
-pub use serve::allowance::READ_SURCHARGE;
 pub use server::Server;
 pub use ship::NODE_CREDIT_BYTES;
 pub use signing_key::SigningKey;

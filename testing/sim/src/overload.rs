@@ -9,7 +9,7 @@ use fastrand::Rng;
 use sennit::Conditions;
 use sennit_wire::{Origin, Request, Response};
 
-use crate::rng::ms;
+use crate::rng::{RngExt, ms};
 use crate::{AppendId, CpuCost, Limits, SessionId, Shape, World};
 
 const EAST: Origin = Origin(0);

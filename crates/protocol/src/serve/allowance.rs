@@ -5,48 +5,34 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Principal, Time, TokenBucket};
+use sennit_wire::{Principal, Time};
 
 use crate::timeouts::{CONTENTION_TIMEOUT, SCAN_BURST, SCAN_COST_INTERVAL};
 
 /// Reads cost this many times less while no other principal appends here. The node may still be a follower in their lanes.
 const UNCONTENDED_DISCOUNT: usize = 3;
 
-/// They cost this many times more while [a flood of them](crate::Server::surcharge_reads) starves a node of cores.
-pub const READ_SURCHARGE: u32 = 8;
-
-const COST_PER_S: f64 = 1e9 / SCAN_COST_INTERVAL.as_nanos() as f64;
-const BURST_COST: f64 = COST_PER_S * SCAN_BURST.as_secs_f64();
-
 #[derive(Default)]
 pub(super) struct Allowances {
-    /// Those that are not full.
-    buckets: BTreeMap<Principal, TokenBucket>,
-    pub surcharged: Vec<Principal>,
-}
-
-fn filled(mut bucket: TokenBucket, now: Time) -> TokenBucket {
-    bucket.fill(now, COST_PER_S, BURST_COST);
-    bucket
+    /// When each bucket that is not full will be.
+    full_at: BTreeMap<Principal, Time>,
 }
 
 impl Allowances {
     /// The cost is in the units of [`scan_cost`](sennit_storage::Store::scan_cost).
     pub fn charge(&mut self, now: Time, principal: Principal, cost: usize) {
         if principal != Principal::UNLIMITED {
-            let times = if self.surcharged.contains(&principal) { READ_SURCHARGE } else { 1 };
-            let bucket = self.buckets.entry(principal).or_insert(TokenBucket::FULL);
-            *bucket = filled(*bucket, now);
-            bucket.spend(cost as f64 * f64::from(times));
+            let full_at = self.full_at.entry(principal).or_default();
+            *full_at = now.max(*full_at) + SCAN_COST_INTERVAL * cost as u32;
         }
     }
 
     pub fn is_spent(&self, now: Time, principal: Principal) -> bool {
-        self.buckets.get(&principal).is_some_and(|bucket| filled(*bucket, now).balance() < 0.0)
+        self.full_at.get(&principal).is_some_and(|full_at| *full_at > now + SCAN_BURST)
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.buckets.retain(|_, bucket| filled(*bucket, now).balance() < BURST_COST);
+        self.full_at.retain(|_, full_at| *full_at > now);
     }
 }
 
@@ -62,16 +48,10 @@ impl Appenders {
         self.0[0] = Some((principal, now));
     }
 
-    pub fn recent(&self, now: Time) -> impl Iterator<Item = Principal> {
-        self.0
-            .iter()
-            .flatten()
-            .filter(move |(_, at)| now - *at < CONTENTION_TIMEOUT)
-            .map(|(principal, _)| *principal)
-    }
-
     /// What to charge a principal for some work.
     pub fn price(&self, now: Time, principal: Principal, cost: usize) -> usize {
-        if self.recent(now).any(|other| other != principal) { cost } else { cost / UNCONTENDED_DISCOUNT }
+        let is_rival =
+            |(other, at): &(Principal, Time)| *other != principal && now - *at < CONTENTION_TIMEOUT;
+        if self.0.iter().flatten().any(is_rival) { cost } else { cost / UNCONTENDED_DISCOUNT }
     }
 }

@@ -1,6 +1,6 @@
 //! Answering clients from committed records. Nothing here can change a lane.
 
-pub(crate) mod allowance;
+mod allowance;
 pub(crate) mod reads;
 pub(crate) mod subscriptions;
 pub(crate) mod totals;

@@ -83,17 +83,6 @@ impl Server {
         self.ctx.flow.scheduler.input_lag.record(now, waited, self.ctx.setup.tuning.round);
     }
 
-    /// Has these principals' readers, and no others, pay [more](crate::READ_SURCHARGE) for the thread's time.
-    pub fn surcharge_reads(&mut self, principals: &[Principal]) {
-        self.reads.surcharge(principals);
-        self.subscriptions.surcharge(principals);
-    }
-
-    /// The last two principals to append here, if they did so lately.
-    pub fn recent_appenders(&self) -> Vec<Principal> {
-        self.reads.recent_appenders(self.ctx.now)
-    }
-
     /// For a message of another node's, whichever way it has come.
     fn receive(&mut self, from: NodeId, message: Message) {
         if self.controller.is_founding_superseded(&self.ctx, &message) {

@@ -89,14 +89,6 @@ impl ReadService {
         self.slots.appenders.record(now, principal);
     }
 
-    pub fn recent_appenders(&self, now: Time) -> Vec<Principal> {
-        self.slots.appenders.recent(now).collect()
-    }
-
-    pub fn surcharge(&mut self, principals: &[Principal]) {
-        principals.clone_into(&mut self.slots.allowances.surcharged);
-    }
-
     pub fn cancel(&mut self, from: ConnectionId, lane: Lane, cursor: u64) {
         for (_, queue) in self.queues.iter_mut().filter(|(stream, _)| stream.lane == lane) {
             queue.remove((from, cursor));
