@@ -20,7 +20,7 @@ impl TokenBucket {
     /// Adds what it has gained since it was last filled.
     pub fn fill(&mut self, now: Time, per_s: f64, capacity: f64) {
         self.balance = capacity.min(self.balance + per_s * (now - self.filled).as_secs_f64());
-        self.filled = now;
+        self.filled = self.filled.max(now);
     }
 
     pub fn balance(&self) -> f64 {

@@ -7,13 +7,21 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sennit_wire::{Principal, Request};
+use sennit_wire::{Principal, Request, Time, TokenBucket};
 
 use crate::timeouts::{READ_BURST, READ_INTERVAL, READ_PAUSE};
 
-/// When each principal's bucket will be full again.
-#[derive(Default)]
-pub struct ReadPace(Mutex<FxHashMap<Principal, Instant>>);
+pub struct ReadPace {
+    created: Instant,
+    /// They count seconds.
+    buckets: Mutex<FxHashMap<Principal, TokenBucket>>,
+}
+
+impl Default for ReadPace {
+    fn default() -> Self {
+        Self { created: Instant::now(), buckets: Mutex::default() }
+    }
+}
 
 impl ReadPace {
     /// Counts a request, and returns how long it must wait.
@@ -33,10 +41,11 @@ impl ReadPace {
     }
 
     fn take(&self, now: Instant, principal: Principal, cost: Duration) -> Duration {
-        let mut buckets = self.0.lock();
-        let full_at = buckets.entry(principal).or_insert(now);
-        *full_at = now.max(*full_at) + cost;
-        full_at.checked_duration_since(now + READ_BURST).map_or(Duration::ZERO, |debt| debt + READ_PAUSE)
+        let mut buckets = self.buckets.lock();
+        let bucket = buckets.entry(principal).or_insert(TokenBucket::FULL);
+        bucket.fill(Time::default() + (now - self.created), 1.0, READ_BURST.as_secs_f64());
+        bucket.spend(cost.as_secs_f64());
+        if bucket.balance() < 0.0 { bucket.time_in_debt(1.0) + READ_PAUSE } else { Duration::ZERO }
     }
 }
 

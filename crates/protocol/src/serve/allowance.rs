@@ -5,34 +5,43 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Principal, Time};
+use sennit_wire::{Principal, Time, TokenBucket};
 
 use crate::timeouts::{CONTENTION_TIMEOUT, SCAN_BURST, SCAN_COST_INTERVAL};
 
 /// Reads cost this many times less while no other principal appends here. The node may still be a follower in their lanes.
 const UNCONTENDED_DISCOUNT: usize = 3;
 
+const COST_PER_S: f64 = 1e9 / SCAN_COST_INTERVAL.as_nanos() as f64;
+const BURST_COST: f64 = COST_PER_S * SCAN_BURST.as_secs_f64();
+
 #[derive(Default)]
 pub(super) struct Allowances {
-    /// When each bucket that is not full will be.
-    full_at: BTreeMap<Principal, Time>,
+    /// Those that are not full.
+    buckets: BTreeMap<Principal, TokenBucket>,
+}
+
+fn filled(mut bucket: TokenBucket, now: Time) -> TokenBucket {
+    bucket.fill(now, COST_PER_S, BURST_COST);
+    bucket
 }
 
 impl Allowances {
     /// The cost is in the units of [`scan_cost`](sennit_storage::Store::scan_cost).
     pub fn charge(&mut self, now: Time, principal: Principal, cost: usize) {
         if principal != Principal::UNLIMITED {
-            let full_at = self.full_at.entry(principal).or_default();
-            *full_at = now.max(*full_at) + SCAN_COST_INTERVAL * cost as u32;
+            let bucket = self.buckets.entry(principal).or_insert(TokenBucket::FULL);
+            *bucket = filled(*bucket, now);
+            bucket.spend(cost as f64);
         }
     }
 
     pub fn is_spent(&self, now: Time, principal: Principal) -> bool {
-        self.full_at.get(&principal).is_some_and(|full_at| *full_at > now + SCAN_BURST)
+        self.buckets.get(&principal).is_some_and(|bucket| filled(*bucket, now).balance() < 0.0)
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.full_at.retain(|_, full_at| *full_at > now);
+        self.buckets.retain(|_, bucket| filled(*bucket, now).balance() < BURST_COST);
     }
 }
 
