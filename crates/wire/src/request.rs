@@ -335,6 +335,12 @@ pub enum Response {
         /// Each [flow](Self::bulk_flow) that has pages or updates waiting.
         flows: Vec<u64>,
     },
+    /// This atomic append has reached a node that is far behind. Its receipt would say so too, but only after several more waits.
+    Lagging {
+        lane: Lane,
+        id: AppendId,
+        lag_ms: u16,
+    },
 }
 
 /// The [flow](Response::bulk_flow) of a subscription's updates. No cursor of the SDK has this number.

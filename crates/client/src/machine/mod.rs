@@ -255,6 +255,9 @@ impl ClientCore {
                 self.calls.answer(id, response, view);
             }
             Response::Held { id, coordinator } => self.calls.record_hold(id, coordinator),
+            Response::Lagging { lane, id, lag_ms } => {
+                self.appends.handle_lag(lane, id, Duration::from_millis(lag_ms.into()))
+            }
             Response::Crowded { lane, id } => self.appends.handle_crowded(now, lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)

@@ -2,6 +2,7 @@
 //!
 //! Signal: how long each round's oldest request waited for the engine. As in CoDel (RFC 8289), only a standing queue counts.
 //! Action: every receipt carries the lag. A client then fills larger batches, and if the lag is long it cuts its windows.
+//!         An atomic append is also told of a long lag as it arrives, since the queue grows at each of its steps (BUG-4532).
 //! Why:    a request costs the engine as much as several entries, so fewer of them are cheaper. A client cannot tell this from
 //!         its own round trips, which a slow disk also lengthens. To hold batches then would only add to their wait.
 //! See:    journal/720.
@@ -26,6 +27,11 @@ impl InputLag {
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let is_standing = self.late_since.is_some_and(|since| now - since >= STANDING_LAG_DELAY);
         self.standing = if is_standing { waited } else { Duration::ZERO };
+    }
+
+    /// The lag, if it is long enough for clients to cut their windows.
+    pub fn overload_millis(&self) -> Option<u16> {
+        (self.standing >= STANDING_LAG_DELAY).then(|| self.millis())
     }
 
     pub fn millis(&self) -> u16 {
