@@ -492,7 +492,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3786](bug-3786-a-restore-moved-offsets.md) | critical | fixed | A restore moved the offsets of entries before trimmed ones |
 | [3787](bug-3787-an-overruled-lane-never-serves.md) | medium | fixed | Beside a retired region, an overruled lane never served |
 | [3790](bug-3790-a-deletion-overtook-the-copy.md) | critical | fixed | A deletion overtook the entries before it |
-| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | **open** | One token's connections held a gateway's thread for seconds |
+| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | fixed | One token's connections held a gateway's thread for seconds |
 | [3801](bug-3801-a-batch-was-decompressed-before-its-grant-was-checked.md) | medium | fixed | A batch was decompressed before its grant was checked |
 | [3802](bug-3802-a-busy-woken-node-appended-old-requests.md) | critical | fixed | A woken node that was busy appended old requests |
 | [3811](bug-3811-a-group-from-a-joined-bookmark-skipped-atomic-entries.md) | high | fixed | A group from a joined bookmark skipped atomic entries |
@@ -587,6 +587,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4502](bug-4502-links-called-a-stamp-of-a-new-lane-unknown.md) | low | fixed | `links` and `offset_of` called a real stamp of a new lane unknown |
 | [4503](bug-4503-a-context-lost-its-causes-on-a-new-lane.md) | low | fixed | A context lost its causes on a new lane |
 | [4504](bug-4504-a-bookmark-from-a-missing-lane-waited.md) | low | fixed | A bookmark from a lane that the region lacks waited until its timeout |
+| [4530](bug-4530-kafkas-connections-were-capped-in-silence.md) | medium | fixed | Kafka's connections were capped in silence |
+| [4531](bug-4531-compressed-batches-held-up-other-producers.md) | medium | fixed | A few compressed batches held up their token's other producers |
 | [4550](bug-4550-a-pause-of-the-disks-thread-shrank-the-window-for-copies.md) | medium | fixed | A pause of the disk's thread shrank the window for copies |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 | [4571](bug-4571-each-new-coordinator-renewed-a-dead-kafka-member.md) | medium | fixed | Each new coordinator renewed a dead Kafka member |

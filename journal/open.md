@@ -207,7 +207,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3633](bug-3633-a-split-revived-the-wait-for-a-retired-region.md) | critical | A split made a region wait again for one that was retired |
 | [3724](bug-3724-many-places-lock-regions-out-of-a-group.md) | low | With thousands of places, a group in every region admits only one |
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
-| [3800](bug-3800-a-tokens-connections-held-a-gateways-thread.md) | medium | One token's connections held a gateway's thread for seconds |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | A join just after a long split is told that a live group has expired |
