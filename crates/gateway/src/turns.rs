@@ -150,9 +150,11 @@ mod tests {
                 }
             }))
         };
-        let costs = [8 * TURN; 8].into_iter().chain([Duration::ZERO]);
+        let costs = [2 * TURN; 16].into_iter().chain([Duration::ZERO]);
         LocalSet::new().run_until(async { join_all(costs.map(connect)).await }).await;
         let order = order.take();
-        assert!(order.iter().rposition(Duration::is_zero) < Some(20), "{order:?}");
+        // Nothing is known of its cost before its first step. In plain turns, each later one would wait for all 16.
+        let cheap = Vec::from_iter((0..order.len()).filter(|place| order[*place].is_zero()));
+        assert!(cheap[3] - cheap[0] < 3 * 8, "{order:?}");
     }
 }

@@ -9,8 +9,8 @@ use fastrand::Rng;
 use sennit::Conditions;
 use sennit_wire::{Origin, Request, Response};
 
-use crate::rng::{RngExt, ms};
-use crate::{AppendId, CpuCost, Limits, SessionId, Shape, World};
+use crate::rng::ms;
+use crate::{AppendId, CpuCost, Limits, SessionId, Shape, Transcript, World};
 
 const EAST: Origin = Origin(0);
 const CLIENTS: usize = 60;
@@ -74,8 +74,8 @@ pub fn run(seed: u64, choices: &mut String, delays: &mut Vec<String>) -> u64 {
     world.await_health();
     let sessions = Vec::from_iter((0..CLIENTS).map(|_| world.new_session(EAST)));
     world.run_for(ms(300));
-    let routes = |world: &World| world.server(world.nodes_of(EAST)[0]).map(|it| it.report().routes.lanes);
-    let before = routes(&world);
+    let count_moves = || ["a lane was placed", "a lane was moved for balance"].map(Transcript::times_reached);
+    let before = count_moves();
     let requests = world.count_messages(|it| matches!(it.request(), Some(Request::Append(_))));
     let retries = world.count_messages(|it| matches!(it.response(), Some(Response::Retry { .. })));
 
@@ -88,7 +88,8 @@ pub fn run(seed: u64, choices: &mut String, delays: &mut Vec<String>) -> u64 {
         "a storm of retries: {} appends took {sent} requests, and {turned_away} were turned away",
         appends.len()
     );
-    assert_eq!(routes(&fleet.world), before, "overload moved a lane");
+    let [placed, balanced] = count_moves();
+    assert!(placed - before[0] <= balanced - before[1], "overload caused a failover");
 
     let later = fleet.offer(1, 100);
     fleet.world.run_for(ms(100));

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use sennit_wire::Time;
+use sennit_wire::{Append, Response, Sequence, Time};
 
 use crate::timeouts::STANDING_LAG_DELAY;
 
@@ -29,9 +29,14 @@ impl InputLag {
         self.standing = if is_standing { waited } else { Duration::ZERO };
     }
 
-    /// The lag, if it is long enough for clients to cut their windows.
-    pub fn overload_millis(&self) -> Option<u16> {
-        (self.standing >= STANDING_LAG_DELAY).then(|| self.millis())
+    /// What to tell an append as it arrives. That costs a message, so only the 4th, 8th and so on of a window are told.
+    pub fn warning_for(&self, Append { lane, id, confirmed, .. }: &Append) -> Option<Response> {
+        let place = id.serial.saturating_sub(*confirmed).saturating_add(1);
+        let is_due = self.standing >= STANDING_LAG_DELAY
+            && id.sequence == Sequence::Atomics
+            && place >= 4
+            && place.is_power_of_two();
+        is_due.then(|| Response::Lagging { lane: *lane, id: *id, lag_ms: self.millis() })
     }
 
     pub fn millis(&self) -> u16 {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
-    AdminCommand, Append, AppendId, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid,
-    Request, Response, Routes, Sequence, Stamp, Stream, Time,
+    AdminCommand, Append, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
+    Response, Routes, Stamp, Stream, Time,
 };
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
@@ -208,12 +208,10 @@ impl Server {
         if matches!(request, Request::Append(_)) {
             self.reads.record_append(ctx.now, principal);
         }
-        if let Some(lag_ms) = ctx.flow.scheduler.input_lag.overload_millis()
-            && let Request::Append(Append {
-                lane, id: id @ AppendId { sequence: Sequence::Atomics, .. }, ..
-            }) = request
+        if let Request::Append(append) = &request
+            && let Some(warning) = ctx.flow.scheduler.input_lag.warning_for(append)
         {
-            ctx.respond(from, Response::Lagging { lane, id, lag_ms });
+            ctx.respond(from, warning);
         }
         if let Some(number) = ctx.flow.links.challenge(from)
             && !matches!(request, Request::Echo(_))

@@ -21,6 +21,9 @@ const MAX_BYTES: usize = 12 << 20;
 /// The least by which the limit grows in a round trip. A batch may be this large, however low the limit is.
 const STEP_BYTES: usize = 16 << 10;
 
+/// The same once a node has been overloaded. Thousands of windows grow together, and the usual step is two atomic appends.
+const CAUTIOUS_STEP_BYTES: usize = 4 << 10;
+
 /// What may be in flight is what was acknowledged in this long, and this much more.
 const VALIDATION_PERIOD: Duration = Duration::from_millis(250);
 const MIN_VALIDATED_BYTES: usize = 128 << 10;
@@ -28,13 +31,19 @@ const MIN_VALIDATED_BYTES: usize = 128 << 10;
 pub struct CongestionWindow {
     acknowledged: RateWindow,
     limit_bytes: usize,
+    step_bytes: usize,
     /// Earlier serials were sent before the last cut, so they say nothing new.
     heeded_from: u64,
 }
 
 impl Default for CongestionWindow {
     fn default() -> Self {
-        Self { acknowledged: RateWindow::new(VALIDATION_PERIOD), limit_bytes: MAX_BYTES, heeded_from: 0 }
+        Self {
+            acknowledged: RateWindow::new(VALIDATION_PERIOD),
+            limit_bytes: MAX_BYTES,
+            step_bytes: STEP_BYTES,
+            heeded_from: 0,
+        }
     }
 }
 
@@ -60,6 +69,7 @@ impl CongestionWindow {
     /// The head's node is far behind. Thousands of windows may each have one request there, so none is left any slack.
     pub fn handle_overloaded(&mut self, serial: u64, next_serial: u64, cost: usize) {
         self.cut(serial, next_serial, cost);
+        self.step_bytes = CAUTIOUS_STEP_BYTES;
     }
 
     fn cut(&mut self, serial: u64, next_serial: u64, ceiling: usize) {
@@ -72,7 +82,7 @@ impl CongestionWindow {
     pub fn handle_acknowledged(&mut self, now: Time, serial: u64, cost: usize, bytes: usize) {
         self.acknowledged.record(now, bytes as u64);
         if serial >= self.heeded_from && self.limit_bytes < MAX_BYTES {
-            let step_bytes = STEP_BYTES.max(self.limit_bytes / 16);
+            let step_bytes = self.step_bytes.max(self.limit_bytes / 16);
             let growth = (step_bytes * cost.min(self.limit_bytes)).div_ceil(self.limit_bytes);
             self.limit_bytes = MAX_BYTES.min(self.limit_bytes + growth);
         }
