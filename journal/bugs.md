@@ -590,6 +590,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4530](bug-4530-kafkas-connections-were-capped-in-silence.md) | medium | fixed | Kafka's connections were capped in silence |
 | [4531](bug-4531-compressed-batches-held-up-other-producers.md) | medium | fixed | A few compressed batches held up their token's other producers |
 | [4550](bug-4550-a-pause-of-the-disks-thread-shrank-the-window-for-copies.md) | medium | fixed | A pause of the disk's thread shrank the window for copies |
+| [4551](bug-4551-each-page-listed-the-rest-of-its-extent.md) | low | fixed | Each page of some shards listed all the rest of its extent |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 | [4571](bug-4571-each-new-coordinator-renewed-a-dead-kafka-member.md) | medium | fixed | Each new coordinator renewed a dead Kafka member |
 

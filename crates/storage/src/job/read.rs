@@ -227,7 +227,9 @@ impl SpanReader<'_> {
                 span: number,
                 index: if query.max_bytes == 0 { first } else { self.last(number, first)? },
             };
-            let postings = span.postings(self.disk, first..=through.index, Some(selection.listed()))?;
+            // No chunk's plain size is below its stored one, so these are sure to fill the page if any are left out.
+            let (records, shards) = (first..=through.index, Some(selection.listed()));
+            let postings = span.first_postings(self.disk, records, shards, query.limit_bytes())?;
             let mut unread = &postings[..];
             // A posting has only its chunk's stored size, so it may take more than one read to fill the page.
             while !full && !unread.is_empty() {

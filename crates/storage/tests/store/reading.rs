@@ -188,3 +188,25 @@ fn a_small_page_passes_over_records_that_have_no_entries() {
     rig.settle();
     assert_eq!(stamps(&rig.page(REMOTE, from(1), Selection::All, 1)), [clock(REMOTE, 19)]);
 }
+
+/// BUG-4551. A read lists only the chunks that it needs, whether the extent's table is still in memory or not.
+#[test]
+fn pages_of_many_shards_are_full_and_leave_nothing_out_of_a_long_extent() {
+    const RECORDS: Index = 2000;
+    const PAGE_BYTES: usize = 512 << 10;
+    let mut rig = Rig::new(Options { segment_bytes: 256 << 20, ..small() });
+    let shards = Vec::from_iter(0..100);
+    (1..=RECORDS).for_each(|index| rig.store.add(build(header(REMOTE, index), &shards, 200)));
+    let selection = Selection::Only((0..100).step_by(4).map(Shard).collect());
+    for _ in 0..2 {
+        rig.pass(1000);
+        let (mut next, mut entries) = (1, 0);
+        while next <= RECORDS {
+            let page = rig.page(REMOTE, from(next), selection.clone(), PAGE_BYTES as u32);
+            assert!(page.at_end || (PAGE_BYTES..PAGE_BYTES + 10_000).contains(&page.bytes()));
+            (next, entries) = (page.through.position.index + 1, entries + stamps(&page).len());
+        }
+        assert_eq!(entries, 25 * RECORDS as usize);
+        rig.roll();
+    }
+}

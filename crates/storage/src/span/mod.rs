@@ -1,11 +1,14 @@
 //! A span: some consecutive records of one extent, and all that a job needs to find them on disk.
 
+mod first_postings;
+
 use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use sennit_wire::{Header, Index, Record, Shard, ShardChunk, Stamp, Stream, Wire, chunks, take_u32};
 
+use self::first_postings::FirstPostings;
 use crate::Scratch;
 use crate::disk::{Disk, read_or_zero};
 use crate::extent_map::ExtentId;
@@ -179,47 +182,58 @@ impl Span {
         records: RangeInclusive<Index>,
         only: Option<&[Shard]>,
     ) -> Result<Vec<Posting>, ReadFault> {
+        self.first_postings(disk, records, only, usize::MAX)
+    }
+
+    /// The same, up to the record whose chunks take them to `wanted_bytes`, as they are stored.
+    pub fn first_postings(
+        &self,
+        disk: &dyn Disk,
+        records: RangeInclusive<Index>,
+        only: Option<&[Shard]>,
+        wanted_bytes: usize,
+    ) -> Result<Vec<Posting>, ReadFault> {
         let rows = self.row(*records.start())..=self.row(*records.end());
-        let mut postings = Vec::new();
+        let mut found = FirstPostings::new(rows.clone(), wanted_bytes);
         match &self.extent.table {
             ExtentTable::Draft(draft) => {
                 for row in rows {
                     let chunks = draft.rows[row].chunks().filter(|(_, chunk)| {
                         only.is_none_or(|only| only.binary_search(&chunk.shard).is_ok())
                     });
-                    postings.extend(chunks.map(|(offset, chunk)| Posting {
-                        row: row as u32,
-                        offset,
-                        length: chunk.length,
-                        sum: chunk.sum,
-                    }));
+                    for (offset, chunk) in chunks {
+                        found.add(Posting { row: row as u32, offset, length: chunk.length, sum: chunk.sum });
+                    }
+                    if found.has_enough() {
+                        break;
+                    }
                 }
+                Ok(found.finish())
             }
             ExtentTable::Filed(table) => {
                 let shards = self.read_table(disk, table, 0, table.shards_bytes.into())?;
                 let blobs =
                     blob::body(&shards).and_then(|body| find_postings(body, only, table.postings_bytes).ok());
                 let blobs = blobs.ok_or(ReadFault::Table(self.id))?;
-                let Some((first, last)) = blobs.first().zip(blobs.last()) else { return Ok(postings) };
+                let Some((first, last)) = blobs.first().zip(blobs.last()) else { return Ok(Vec::new()) };
                 let offset = u64::from(table.shards_bytes) + u64::from(table.rows_bytes) + first.start as u64;
                 let bytes = self.read_table(disk, table, offset, (last.end - first.start) as u64)?;
                 for range in &blobs {
                     let body = blob::body(&bytes[range.start - first.start..range.end - first.start]);
-                    let keep = |posting: Posting| {
-                        postings.extend(rows.contains(&(posting.row as usize)).then_some(posting))
-                    };
+                    let keep = |posting| found.add(posting);
                     body.and_then(|body| decode_postings(body, self.log_bytes, keep).ok())
                         .ok_or(ReadFault::Table(self.id))?;
+                    found.narrow();
                 }
-                postings.sort();
+                let postings = found.finish();
                 if !postings.is_sorted_by(|chunk, next| chunk.offset + u64::from(chunk.length) <= next.offset)
                 {
                     return Err(ReadFault::Table(self.id));
                 }
+                Ok(postings)
             }
             ExtentTable::Packed(_) => unreachable!("a pack is read by blocks"),
         }
-        Ok(postings)
     }
 
     /// Reads one record's header, and nothing more of it.
