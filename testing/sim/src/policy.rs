@@ -156,11 +156,15 @@ impl PolicyChanges {
         let region = self.random.pick(&regions);
         let client = self.world.new_client(region);
         self.world.set_retention(client, &name, Retain::For(TOPIC_AGE));
-        // A new head of the epoch lane logs the change at once, and answers only when its predecessor's leases have run out.
-        self.world.run_at_most(TOPIC_AGE / 4, |world| world.unfinished_operation().is_none());
+        // The age counts from the commit. A new head of the epoch lane answers only once its predecessor's leases have run out.
+        let id = topic.range().0.topic().expect("it is a topic");
+        self.world.run_until("the change to be committed", |world| {
+            world.checks.kept.retentions_in(region).get(&id) == Some(&Retain::For(TOPIC_AGE))
+        });
         self.world.run_for(TOPIC_AGE / 2);
         self.judge(&regions, topic, &entries);
         self.world.run_for(AMPLE);
+        assert_eq!(self.world.unfinished_operation(), None, "the change is not answered");
         regions
             .iter()
             .for_each(|region| assert_eq!(self.read(*region, topic), [], "a new age never took effect"));

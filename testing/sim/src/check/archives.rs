@@ -12,6 +12,9 @@
 //! restored  every region reads, in order, the entries inside the cut but for those that had expired or were trimmed
 //!           inside it, and the cut is closed under links
 //! ```
+//!
+//! A world whose commits are not followed, as in the family `lifetimes`, is held to O3 and O18, and to O1 only in that the
+//! bucket has the records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -115,8 +118,9 @@ impl Archives {
     /// To be called after each of the node's steps.
     pub fn observe(world: &mut World, node: NodeId) {
         let mut archives = std::mem::take(&mut world.checks.archives);
-        let (store, region) = (world.server(node).expect("it has just run").store(), world.region_of(node));
-        for stream in streams(world) {
+        let (server, region) = (world.server(node).expect("it has just run"), world.region_of(node));
+        let (store, origins) = (server.store(), world.cluster.origins());
+        for stream in origins.flat_map(|origin| server.lanes().map(move |lane| Stream { lane, origin })) {
             let trimmed = archives.trimmed.entry((region, stream)).or_default();
             *trimmed = store.trim(stream).index().max(*trimmed);
             let key = (region, stream);
@@ -160,10 +164,9 @@ impl Archives {
         let (folder, archive) =
             (store.region_folder(), store.archive(stream).expect("it has taken an object"));
         let (mut next, mut holders) = (*indexes.start(), Vec::new());
-        let (key, truth) = ((folder.region, stream), world.checks.commits.records(stream));
+        let key = (folder.region, stream);
         let reader = ArchiveReader::new(folder, stream, archive.clone());
         let bucket = Watched { bucket: world.bucket(), harmed: &self.harmed, last_read: Mutex::default() };
-        let admitted = world.checks.admissions.admitted_by(folder.region)[stream.origin];
         let archived = self.archived(folder.region, stream);
         while next <= *indexes.end() {
             let records = reader.records_from(&bucket, next).unwrap_or_default();
@@ -178,12 +181,9 @@ impl Archives {
             let (_, known) = self.objects.entry(path).or_insert((key, next..=last));
             *known = next.min(*known.start())..=last;
             for record in records {
-                let (first, last) = (record.first_index().max(next) as usize, record.index() as usize);
-                assert!(
-                    record.stream_state() == truth[last - 1].stream_state()
-                        && has_entries_of(&record.entries_from(next), &truth[first - 1..last]),
-                    "O1: the bucket has a false record: {record:?} of {key:?}"
-                );
+                if world.is_checked {
+                    judge_against_commits(world, key, &record, next, archived);
+                }
                 for (_, tombstone) in record.tombstones().filter(|_| is_replacement) {
                     let gone =
                         store.cutoffs(stream).of(tombstone.shard).max(store.trim(stream).through.clock);
@@ -192,15 +192,6 @@ impl Archives {
                         "O18: a replacement in {key:?} has dropped {tombstone:?}"
                     );
                 }
-                let closed_before = (record.first_index() as usize)
-                    .checked_sub(2)
-                    .map_or(Epoch(0), |it| truth[it].stream_state().closed);
-                assert!(
-                    stream.origin == folder.region
-                        || closed_before < admitted
-                        || record.first_index() <= archived,
-                    "O1: the bucket has a record that is not admitted: {record:?} of {key:?}"
-                );
                 next = record.index() + 1;
             }
         }
@@ -224,6 +215,31 @@ impl Archives {
         );
         self.deleted.lock().expect("nothing panicked").insert(path.into());
     }
+}
+
+/// O1: from `next` on, the record is the one that was committed. Unless it was `archived` already, it is admitted.
+fn judge_against_commits(
+    world: &World,
+    key: (Origin, Stream),
+    record: &Record,
+    next: Index,
+    archived: Index,
+) {
+    let (region, stream) = key;
+    let (truth, admitted) =
+        (world.checks.commits.records(stream), world.checks.admissions.admitted_by(region)[stream.origin]);
+    let (first, last) = (record.first_index().max(next) as usize, record.index() as usize);
+    assert!(
+        record.stream_state() == truth[last - 1].stream_state()
+            && has_entries_of(&record.entries_from(next), &truth[first - 1..last]),
+        "O1: the bucket has a false record: {record:?} of {key:?}"
+    );
+    let closed_before =
+        (record.first_index() as usize).checked_sub(2).map_or(Epoch(0), |it| truth[it].stream_state().closed);
+    assert!(
+        stream.origin == region || closed_before < admitted || record.first_index() <= archived,
+        "O1: the bucket has a record that is not admitted: {record:?} of {key:?}"
+    );
 }
 
 /// O8, whatever has become of the writer's disks: a manifest never has less than one of another generation beside it.

@@ -80,8 +80,7 @@ impl StatusCheck {
             let name = &world.cluster.regions[usize::from(region.0)].name;
             let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
             let Some(told) = lanes.find(|it| it.region == *name && it.lane == lane.0) else {
-                // The region has yet to hear of the split that added it.
-                assert!(!world.cluster.layout().has_lane(lane), "status lacks lane {lane}\n{status}");
+                assert!(!has_split_into(world, region, lane), "status lacks lane {lane}\n{status}");
                 continue;
             };
             let replicas = replicas_of(world, region, told);
@@ -174,7 +173,7 @@ impl StatusCheck {
             let name = &world.cluster.regions[usize::from(region.0)].name;
             let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
             let Some(told) = lanes.find(|it| it.region == *name && it.lane == stream.lane.0) else {
-                assert!(!world.cluster.layout().has_lane(stream.lane), "status lacks {stream:?}\n{status}");
+                assert!(!has_split_into(world, region, stream.lane), "status lacks {stream:?}\n{status}");
                 continue;
             };
             let members = replicas_of(world, region, told);
@@ -275,6 +274,11 @@ impl StatusCheck {
             _ => Ok(()),
         }
     }
+}
+
+/// Until then, the region need not have heard of a lane that another has added.
+fn has_split_into(world: &World, origin: Origin, lane: Lane) -> bool {
+    world.layout().first_epoch(Stream { lane, origin }).is_some()
 }
 
 fn replicas_of(world: &World, region: Origin, lane: &LaneStatus) -> Vec<NodeId> {

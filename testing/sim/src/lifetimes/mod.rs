@@ -46,6 +46,7 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
 
     let mut world = World::with_regions(regions, shape, random.u64(..));
     world.allow_unfired_faults();
+    world.judges_bucket = true;
     let (model, processes, tasks) = Default::default();
     let mut this = Lifetime {
         random,
@@ -259,6 +260,7 @@ impl Lifetime<'_> {
             );
             return self.tally.add_evidence("backups that retention had overtaken", 1);
         }
+        self.tally.add_evidence("objects committed", self.world.checks.archives.objects_judged() as usize);
         let cut = self.world.restore_cluster(&backup, source).expect("it was rehearsed").restore.cut();
         self.tell(format!("it is restored to {cut:?}"));
         let keeps = |stamp: Stamp| stamp.epoch() <= cut[stamp.origin()];

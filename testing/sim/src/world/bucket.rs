@@ -242,7 +242,7 @@ impl World {
     /// Also returns the intact objects that the job read.
     fn run_bucket_job(&mut self, id: NodeId, job: BucketJob) -> (BucketDone, Vec<String>) {
         let (fault, random) = (self.bucket_fault(id), Mutex::new(self.random.fork()));
-        let is_watched = self.is_checked && self.node(id).role != NodeRole::Impostor;
+        let is_watched = (self.is_checked || self.judges_bucket) && self.node(id).role != NodeRole::Impostor;
         let (bucket, checks) = (self.other_buckets.get(&id), is_watched.then_some(&self.checks.archives));
         let faulty = Faulty {
             bucket: bucket.unwrap_or(&self.bucket),
@@ -309,6 +309,9 @@ impl World {
         // The new machines have the old ones' addresses, so what is in flight must first be lost.
         self.run_for(ms(10_000));
         self.bucket = target;
+        if self.judges_bucket {
+            self.checks.archives = Archives::default();
+        }
         for node in
             machines.into_iter().filter(|node| living.contains(&self.region_of(*node))).collect::<Vec<_>>()
         {

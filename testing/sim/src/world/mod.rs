@@ -73,6 +73,8 @@ pub struct World {
     pub(crate) steps: u64,
     /// False once a region has a second history, or a client runs a program. The checks cannot follow either.
     pub(crate) is_checked: bool,
+    /// The checks of the bucket that need no record of commits stay on, though the others are off.
+    pub(crate) judges_bucket: bool,
     allows_losses: bool,
     /// Its regions were founded by a restore, so no operator founds them.
     pub(crate) is_restored: bool,
@@ -153,6 +155,15 @@ enum Event {
     Reset(ClientId, NodeId, ConnectionId),
 }
 
+fn header_of(shape: &Shape) -> Header {
+    let regions = shape.cluster.regions.iter().map(|region| &region.name);
+    // A history cannot tell a slow disk or reader from a slow heal. The simulator's own check can,
+    // and holds every shape to the same bounds.
+    let bounds = if shape.keeps_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
+    let bounds = Bounds { key_window_ms: Some(shape.tuning.key_window.as_millis() as u64), ..bounds };
+    Header { may_trim: shape.may_trim(), bounds, ..Header::new(regions) }
+}
+
 impl World {
     /// Starts every node on an empty disk. The timed promises are not judged until a region is
     /// declared [calm](Self::declare_calm).
@@ -176,19 +187,14 @@ impl World {
         if shape.clocks_agree {
             nodes.iter_mut().for_each(|node| node.wall_lead_ms = DAWN_MS);
         }
-        let regions = cluster.regions.iter().map(|region| &region.name);
-        // A history cannot tell a slow disk or reader from a slow heal. The simulator's own check can,
-        // and holds every shape to the same bounds.
-        let bounds =
-            if shape.keeps_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
-        let bounds = Bounds { key_window_ms: Some(shape.tuning.key_window.as_millis() as u64), ..bounds };
         let mut world = Self {
-            history: Checker::new(Header { may_trim: shape.may_trim(), bounds, ..Header::new(regions) }),
+            history: Checker::new(header_of(&shape)),
             checks: Checks::new(&shape, nodes.len()),
             alarms: vec![Time::NEVER; nodes.len()],
             network: Network::new(nodes.len()),
             bandwidth: Bandwidth::default(),
             allows_losses: false,
+            judges_bucket: false,
             is_checked: listed_regions == cluster.regions.len(),
             shape,
             cluster,
@@ -227,6 +233,13 @@ impl World {
         world.cluster.origins().for_each(|region| world.declare_troubled(region));
         world.all_nodes().for_each(|node| world.start(node));
         world
+    }
+
+    /// An overrule lets a retry be told "too old" inside its key's window. To be called before any client starts.
+    pub(crate) fn promise_no_key_window(&mut self) {
+        let mut header = header_of(&self.shape);
+        header.bounds.key_window_ms = None;
+        self.history = Checker::new(header);
     }
 
     pub fn now(&self) -> Time {

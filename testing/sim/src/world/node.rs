@@ -325,6 +325,8 @@ impl World {
                 Archives::observe(self, id);
             }
             Holdings::observe(self, id);
+        } else if node.role == NodeRole::Member && self.judges_bucket {
+            Archives::observe(self, id);
         }
         let marks = transcript::take_new_marks();
         if !marks.is_empty() {
