@@ -49,6 +49,6 @@ Six nodes took 60,000 appends a second for 8 s, three times each in turn. That w
 
 ## Doubts
 
-No test needs `regain_splits`: with it taken out, an overruled epoch lane still came back with the same split. It should matter when only the map has the split.
+`regain_splits` matters only when the map alone has the split, which `a_split_that_only_the_map_has_is_taken_back` tests.
 
 A node that commits a split, and dies before any other hears of it, may return after the epoch lane was overruled without that split. It then tells clients of a split that never happened, until it finds that it has diverged.

@@ -131,6 +131,8 @@ pub(crate) struct LogStatus {
     pub last: Position,
     pub committed: Index,
     pub commit_seen: Index,
+    /// C10: the furthest record of the lane that its node has heard to be committed.
+    pub heard: Position,
 }
 
 /// What one replica needs to make its log another's.

@@ -413,6 +413,39 @@ fn overruled_lanes_take_back_the_split() {
     }
 }
 
+/// Every lane goes back to before the split. A node that has no lane still has the map.
+#[test]
+fn a_split_that_only_the_map_has_is_taken_back() {
+    let mut world = World::healthy(Shape::of(&[15], 2, 8));
+    world.run_for(30 * SECOND);
+    let before = world.back_up_region(EAST);
+    // A second split would then have another fence.
+    append_everywhere(&mut world, 16);
+    world.run_for(SECOND);
+    world.grow(3);
+    world.run_for(2 * SECOND);
+    let splits = world.layout().splits().clone();
+    let members = Vec::from_iter(world.layout().all_lanes().flat_map(|lane| world.replicas(EAST, lane)));
+    world.roll_back(&Vec::from_iter(before.into_iter().filter(|(node, _)| members.contains(node))));
+    world.run_for(5 * SECOND);
+    let known = splits.clone();
+    let second_splits = world.count_messages(move |it| {
+        let Some((_, ReplicationMessage::Replicate(sent))) = it.replication() else { return false };
+        sent.record.iter().flat_map(splits_in).any(|split| !known.iter().any(|it| it == split))
+    });
+    world.outwait(|world| {
+        let status = world.status();
+        for lane in status.lanes.iter().chain(&status.epoch_lanes).filter(|it| it.waiting.is_some()) {
+            world.order(EAST, AdminCommand::Overrule(Lane(lane.lane)));
+        }
+        (!status.healthy).then(|| status.to_string())
+    });
+    for append in append_everywhere(&mut world, 16) {
+        world.await_append(append).unwrap();
+    }
+    assert_eq!((world.layout().splits(), second_splits.count()), (&splits, 0));
+}
+
 fn replay(it: &mut Restores, region: Origin) -> Vec<(sennit_wire::Stamp, Vec<u8>)> {
     it.run_in(region, async |session| {
         let mut reader = session.read(SHARDS.iter().copied(), Start::Beginning, Until::End).await.unwrap();

@@ -879,3 +879,21 @@ fn a_bookmark_from_a_lane_that_the_region_lacks_is_refused_at_once() {
     });
     assert!(world.now() - began < SECOND);
 }
+
+/// BUG-4505. The child's gap reaches the reader before the parent's first page.
+#[test]
+fn a_gap_in_the_child_comes_after_the_parents_entries() {
+    let (mut world, _) = overrule_back_to_before_the_split(CHILD);
+    world.delay_messages(
+        SECOND / 4,
+        |it| matches!(it.request(), Some(Request::Read(read)) if read.stream.lane == PARENT),
+    );
+    let stranger = world.new_process(EAST);
+    call(&mut world, &stranger, async |it| {
+        let mut reader = it.read([MOVED], Start::Beginning, Until::End).await.unwrap();
+        for _ in 0..2 * EACH {
+            assert_eq!(reader.next().await.unwrap().unwrap().stamp.lane(), PARENT);
+        }
+        assert!(matches!(reader.next().await, Some(Err(ReadError::Damaged { .. }))));
+    });
+}

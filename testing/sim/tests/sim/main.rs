@@ -58,6 +58,7 @@ mod open_bugs;
 mod operations;
 mod overload;
 mod overrule;
+mod overruled_admissions;
 mod overruled_keys;
 mod overruled_lanes;
 mod pacing;

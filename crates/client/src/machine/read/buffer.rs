@@ -81,6 +81,8 @@ pub struct Buffer {
     pub trimmed: BTreeMap<Shard, Stamp>,
     /// The first place at which entries that the reader wanted are lost.
     pub gap: Option<Gap>,
+    /// The stamp of that gap's mark, which no lost entry is above.
+    pub gap_end: Stamp,
     /// For a reader that only counts, each tombstone passes for an entry instead. This is then the newest so far.
     pub counted_tombstone: Option<Stamp>,
 }
@@ -146,7 +148,9 @@ impl Buffer {
             let is_wanted = |it: &&(Shard, Stamp, Gap)| {
                 selection.contains(it.0) && it.1 > filter.watermark && it.2.after < filter.end
             };
-            self.gap = self.gap.or(gaps.iter().find(is_wanted).map(|it| it.2));
+            if let (None, Some(&(_, end, gap))) = (self.gap, gaps.iter().find(is_wanted)) {
+                (self.gap, self.gap_end) = (Some(gap), end);
+            }
             // One may stand for an entry that ends a reservation, so they count while looking ahead too.
             for (tombstone, cutoff) in tombstones {
                 if tombstone.entry.stamp <= filter.watermark || !selection.contains(tombstone.shard) {

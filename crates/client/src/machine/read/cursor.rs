@@ -227,7 +227,9 @@ impl Cursor {
         self.buffer.decode(&self.selection)?;
         // Nothing of its shards can be lost from after they have left the lane.
         self.buffer.gap.take_if(|gap| gap.after >= self.last);
-        self.watermark = self.buffer.gap.map_or(self.watermark, |gap| gap.after.min(self.watermark));
+        // Nor from before its start, as a child's gap may seem to be.
+        self.watermark =
+            self.buffer.gap.map_or(self.watermark, |gap| gap.after.max(self.start).min(self.watermark));
         Ok(())
     }
 

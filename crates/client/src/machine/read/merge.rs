@@ -42,8 +42,8 @@ pub enum Stop {
     Trimmed(Origin),
     /// It has come to an entry that a missing one from this origin may have followed.
     Hole(Origin),
-    /// It has come to a gap in these shards.
-    Lost(Damage, Selection),
+    /// It has come to a gap in these shards. No lost entry is above the stamp, if there is one.
+    Lost(Damage, Selection, Option<Stamp>),
     Failed(ReadError),
 }
 
@@ -247,11 +247,29 @@ impl Merge {
         if self.end_deps.is_some() && self.cursors().all(|cursor| cursor.has_given_all()) {
             return Err(Stop::Finished);
         }
-        if let Some(stop) = self.cursors().find_map(|it| Some(Stop::Lost(it.loss()?, it.selection.clone()))) {
+        if let Some(stop) = self.next_loss() {
             return Err(stop);
         }
         self.set_needs(next);
         Ok(())
+    }
+
+    /// A gap whose origin has no earlier entry left to give. Its reader will go on beyond it, and so would never get those.
+    /// They may be the whole history of a shard, in the lane that it has left.
+    fn next_loss(&self) -> Option<Stop> {
+        let cursors = || self.local.iter().chain(&self.remote);
+        let has_given_up_to = |cursor: &Cursor, stamp| {
+            let has_fetched =
+                cursor.watermark >= stamp || cursor.first_end.is_some() && cursor.buffer.gap.is_none();
+            cursor.has_given_all() || has_fetched && cursor.buffer.front().is_none_or(|front| front > stamp)
+        };
+        cursors().find_map(|lost| {
+            let (loss, mut others) =
+                (lost.loss()?, cursors().filter(|it| it.stream.origin == lost.stream.origin));
+            others
+                .all(|it| has_given_up_to(it, lost.watermark))
+                .then(|| Stop::Lost(loss, lost.selection.clone(), Some(lost.buffer.gap_end)))
+        })
     }
 
     fn awaited(&self) -> EpochVector {
@@ -276,7 +294,7 @@ impl Merge {
             (Some(orphan), None) => Err(Stop::Trimmed(orphan.origin())),
             (Some(_), Some(loss)) => {
                 let cursor = self.local.iter().find(|it| it.stream == loss.stream);
-                Err(Stop::Lost(loss, cursor.map_or(Selection::All, |it| it.selection.clone())))
+                Err(Stop::Lost(loss, cursor.map_or(Selection::All, |it| it.selection.clone()), None))
             }
         }
     }

@@ -309,9 +309,9 @@ impl Pass {
             Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
             Some(Stop::Hole(origin)) => Err(ReadError::Holes { region: ctx.view.region_name(origin) }),
             Some(Stop::Lost(..)) if self.resume_search.is_some() => self.exchange_messages(ctx).map(Some),
-            Some(Stop::Lost(damage, selection)) => {
+            Some(Stop::Lost(damage, selection, end)) => {
                 ctx.cancel_all();
-                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection)));
+                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection, end)));
                 Ok(Some(true))
             }
             Some(Stop::Failed(error)) => Err(error),
@@ -503,7 +503,7 @@ impl Pass {
                     ReadAnswer::Damaged { loss: damage, .. } => {
                         ctx.cancel_all();
                         self.resume_search =
-                            Some(Box::new(ResumeSearch::new(ctx, damage, cursor.selection.clone())));
+                            Some(Box::new(ResumeSearch::new(ctx, damage, cursor.selection.clone(), None)));
                         return Ok(true);
                     }
                     ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
@@ -538,7 +538,7 @@ impl Pass {
                 let entries = self.lanes.iter().find(|(lane, _)| *lane == damage.stream.lane);
                 let selection = entries.map_or(Selection::All, |(_, it)| it.clone());
                 ctx.cancel_all();
-                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection)));
+                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection, None)));
             }
             Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
             Some(

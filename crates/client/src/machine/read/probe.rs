@@ -89,7 +89,7 @@ pub struct ResumeSearch {
     pub probe: PageProbe,
     /// The last lost record that it has met, which may be of a later loss.
     last_lost: Index,
-    /// The clock of the record after that, once it is known.
+    /// The stamp of its mark, or else the clock of the record after it, once that is known.
     intact_clock: Option<Stamp>,
     /// The streams that have yet to be searched, with their shards.
     later: BTreeMap<Stream, Vec<Shard>>,
@@ -99,9 +99,13 @@ pub struct ResumeSearch {
 }
 
 impl ResumeSearch {
-    pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection) -> Self {
-        let probe = PageProbe::new(ctx, damage.stream);
-        probe.ask_header(ctx, damage.last.saturating_add(1));
+    /// `end` is the stamp of the gap's mark, if it has one. Any later entry will then do.
+    pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection, end: Option<Stamp>) -> Self {
+        let (probe, next) = (PageProbe::new(ctx, damage.stream), damage.last.saturating_add(1));
+        match end {
+            Some(_) => probe.ask(ctx, next, selection.clone(), Stamp::ZERO, SCAN_BYTES),
+            None => probe.ask_header(ctx, next),
+        }
         let deadline = ctx.now + ctx.view.tuning.timeout / 2;
         let (layout, mut later) = (ctx.view.layout.of(damage.stream.origin), BTreeMap::<_, Vec<_>>::new());
         let shards = match &selection {
@@ -117,7 +121,7 @@ impl ResumeSearch {
             selection,
             probe,
             last_lost: damage.last,
-            intact_clock: None,
+            intact_clock: end,
             later,
             found: None,
             deadline,

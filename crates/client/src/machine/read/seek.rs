@@ -52,7 +52,7 @@ impl StartSearch {
                 if let Some((damage, selection)) = search.damage.take() {
                     ctx.cancel_all();
                     (*self, *has_progressed) =
-                        (Self::Failing(Box::new(ResumeSearch::new(ctx, damage, selection))), true);
+                        (Self::Failing(Box::new(ResumeSearch::new(ctx, damage, selection, None))), true);
                     return self.poll(ctx, has_progressed);
                 }
                 Ok(start)

@@ -274,7 +274,8 @@ impl Head {
                 HeadMessage::Deleted(self.lane, log.state.deleted_shards),
             ),
             HeadMessage::ShardCounts(topics) => self.handle_shard_counts(ctx, topics),
-            HeadMessage::KnownTopicsQuery { admissions } => {
+            // E1: the epoch lane takes the topics to mean that it has this lane's admissions too.
+            HeadMessage::KnownTopicsQuery { admissions } if self.pipeline.is_active(ctx) => {
                 self.send_clock_update(ctx, log, ctx.setup.layout.epoch_lane(), admissions);
                 self.send_known_topics(ctx);
             }

@@ -426,6 +426,7 @@ impl Log {
             last: ctx.store.last(self.lane),
             committed,
             commit_seen,
+            heard: ctx.known.remembered.commits.get(&self.lane).copied().unwrap_or_default(),
         }
     }
 

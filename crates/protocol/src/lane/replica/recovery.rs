@@ -8,6 +8,9 @@
 //! The one exception is a member that has been *excluded*, by an operator or after `exclude_after`.
 //! The head then trusts the disks of the other members, provided that enough of them are their own.
 //!
+//! If all of them came back on old disks while the controller ran on, only another lane may know. So the head also asks the
+//! other nodes what they have heard (C10).
+//!
 //! See journal/01 and 86.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +22,9 @@ use crate::lane::head::{Head, can_mark_lost_copies};
 use crate::lane::log::Log;
 use crate::messages::{LogStatus, ReplicationMessage};
 use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
-use crate::timeouts::{LOG_FETCH_INTERVAL, LOG_STATUS_TIMEOUT, OVERRULE_DELAY, SEAL_RESEND_INTERVAL};
+use crate::timeouts::{
+    INQUIRY_TIMEOUT, LOG_FETCH_INTERVAL, LOG_STATUS_TIMEOUT, OVERRULE_DELAY, SEAL_RESEND_INTERVAL,
+};
 
 #[derive(Debug)]
 pub(super) struct Recovery {
@@ -33,6 +38,15 @@ pub(super) struct Recovery {
     fetched: Option<Time>,
     /// The furthest of the earlier generations' records that a living region is known to hold.
     abroad: Position,
+    inquiry: Option<Inquiry>,
+}
+
+/// Asking the nodes that were never members how far they have heard the lane to commit.
+#[derive(Debug)]
+struct Inquiry {
+    began: Time,
+    /// None until it has answered.
+    heard: BTreeMap<NodeId, Option<Position>>,
 }
 
 impl Recovery {
@@ -40,7 +54,8 @@ impl Recovery {
         assert_eq!(placement.head(), ctx.setup.me, "R2: lane {}: the process that recovers it", log.lane);
         let now = ctx.now;
         let (answers, joined, abroad) = Default::default();
-        let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetched: None, abroad };
+        let mut recovery =
+            Self { placement, answers, joined, began: now, asked: now, fetched: None, abroad, inquiry: None };
         recovery.send_seals(ctx, log);
         recovery
     }
@@ -57,6 +72,7 @@ impl Recovery {
         let mut nodes: Vec<_> = replica_sets
             .flat_map(ReplicaSet::nodes)
             .chain(holders)
+            .chain(self.inquiry.iter().flat_map(|it| it.heard.keys().copied()))
             .filter(|node| *node != ctx.setup.me.node)
             .collect();
         nodes.sort();
@@ -67,6 +83,13 @@ impl Recovery {
     }
 
     pub fn handle_status(&mut self, now: Time, from: NodeId, status: LogStatus) {
+        if let Some(heard) = self.inquiry.as_mut().and_then(|it| it.heard.get_mut(&from)) {
+            *heard = Some(status.heard);
+            // H4: only an overrule goes on from the log of a node that was no member.
+            if !self.placement.overruled {
+                return;
+            }
+        }
         self.answers.insert(from, (status, now));
     }
 
@@ -95,6 +118,9 @@ impl Recovery {
         self.abroad = ends.max().unwrap_or_default();
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && ctx.now - self.began >= OVERRULE_DELAY;
+        if self.is_complete(&ctx.map, mine.last) && !self.inquire(ctx, log, mine.last) {
+            return None;
+        }
         let is_complete = self.is_complete(&ctx.map, mine.last);
         if is_complete || (overruled && mine.last == best && can_mark_lost_copies(ctx, log.lane)) {
             let is_fork = mine.last.generation.controller_epoch()
@@ -121,6 +147,30 @@ impl Recovery {
             log.send(ctx, holder, self.placement.generation(), ReplicationMessage::Fetch(mine));
         }
         None
+    }
+
+    /// C10: requires what the other nodes have heard, unless an intact member or a new controller makes that needless.
+    /// Returns whether they have answered, or have had time to.
+    fn inquire(&mut self, ctx: &mut NodeContext, log: &Log, last: Position) -> bool {
+        if last.generation.controller_epoch() != self.generation().controller_epoch()
+            || self.in_doubt(last).all(|replica_set| self.has_intact_member(replica_set, last))
+        {
+            return true;
+        }
+        if self.inquiry.is_none() {
+            let replica_sets = self.placement.earlier.iter().chain([&self.placement.replica_set]);
+            let members = BTreeSet::from_iter(replica_sets.flat_map(ReplicaSet::nodes));
+            let others = ctx.map.present_nodes().filter(|node| !members.contains(node));
+            self.inquiry = Some(Inquiry { began: ctx.now, heard: others.map(|node| (node, None)).collect() });
+            if self.inquiry.as_ref().is_some_and(|it| !it.heard.is_empty()) {
+                self.send_seals(ctx, log);
+            }
+        }
+        let Inquiry { began, heard } = self.inquiry.as_ref().expect("it has begun");
+        for position in heard.values().flatten() {
+            self.placement.require(*position, &ctx.map.ancestry, |node| !ctx.map.is_loss_accepted(node));
+        }
+        heard.values().all(Option::is_some) || ctx.now - *began >= INQUIRY_TIMEOUT
     }
 
     fn best(&self) -> (NodeId, Position) {

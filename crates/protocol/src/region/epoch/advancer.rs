@@ -45,6 +45,8 @@ pub(crate) struct EpochAdvancer {
     admitted_at: Time,
     /// Something has been heard since it last looked.
     is_dirty: bool,
+    /// The lane has lost records, and some other has yet to say what it knows. It looks again at the next tick.
+    awaits_lanes: bool,
     /// A client waits for the next epoch.
     is_epoch_wanted: bool,
     /// Whether this head has logged the rival counts of shards.
@@ -66,6 +68,7 @@ impl EpochAdvancer {
             order_marks: OrderMarks::default(),
             admitted_at: ctx.now,
             is_dirty: false,
+            awaits_lanes: false,
             is_epoch_wanted: false,
             has_logged_counts: false,
             finished_fence: Epoch(0),
@@ -165,6 +168,8 @@ impl EpochAdvancer {
 
     /// Has it look again if lanes are to be split, since no lane reports that the new ones have opened.
     pub fn tick(&mut self, ctx: &NodeContext, draft: &RecordBuilder) {
+        self.is_dirty |= self.awaits_lanes;
+        self.awaits_lanes = false;
         self.is_dirty |= self.remotes.iter().any(|it| !it.splits.is_empty())
             || (draft.layout() == self.layout && due_split(ctx, draft, &self.lanes).is_some());
     }
@@ -186,6 +191,9 @@ impl EpochAdvancer {
     }
 
     pub fn wake_at(&self) -> Time {
+        if self.awaits_lanes {
+            return Time::NEVER;
+        }
         self.timing.due_at(self.is_dirty).min(self.order_marks.wake_at().max(self.timing.due_at(true)))
     }
 
@@ -196,6 +204,12 @@ impl EpochAdvancer {
         }
         self.is_dirty = false;
         self.timing.begin_look();
+        // E1: an epoch lane that has lost records first takes back its admissions from the other lanes. It could not, once it
+        // had opened their epochs again.
+        self.awaits_lanes = !builder.state.catalogue.unheard_lanes.is_empty();
+        if self.awaits_lanes {
+            return false;
+        }
         let admitted = *builder.deps();
         assert_eq!(builder.stream.lane, ctx.setup.layout.epoch_lane(), "E1: the lane that opens epochs");
         for remote in &mut self.remotes {

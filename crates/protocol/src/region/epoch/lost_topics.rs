@@ -46,6 +46,9 @@ pub(crate) fn regain_topics(ctx: &NodeContext, builder: &mut RecordBuilder, lane
             log(ctx, builder, ours);
         }
     }
-    fence_restored_raises(ctx, builder);
+    // E1: until then, another lane may have admitted something in the epoch that a fence would open.
+    if unheard.is_empty() {
+        fence_restored_raises(ctx, builder);
+    }
     change(ctx, builder, CatalogueChange::UnheardLanes(unheard));
 }
