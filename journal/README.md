@@ -368,6 +368,7 @@ Older entries use earlier words:
 | 702 | [Copies keep their fair share of the disk](702-copies-keep-their-fair-share.md) | Rejected |
 | 703 | [The figures at 3 million a second, and the roofline](703-the-figures-at-three-million.md) | A measurement |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
+| 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
 | 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
 | 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |

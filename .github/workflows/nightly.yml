@@ -15,7 +15,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        part: [seeds, lifetimes, damage, readers, mutants, model, failovers, fuzz, chaos, recipes, audit, dependencies, release]
+        part: [seeds, lifetimes, overruled, damage, readers, mutants, model, failovers, fuzz, chaos, recipes, audit, dependencies, release]
     env:
       CI_STRICT: "1"
     steps:

@@ -37,6 +37,7 @@
 //! | `refill` | A second world, whose buckets lose objects for good beside retention and trims |
 //! | `restores` | A second world, whose state machines and group go through restores |
 //! | `lifetimes` | A family of seeds: restores, new regions and retirements, against a model |
+//! | `overrules` | A family of seeds: lanes with shards are overruled as they split, between restores and changes of regions |
 //! | `damage` | A family of seeds: a different byte goes bad on each replica |
 //! | `readers`, `turns` | A family of seeds: restless groups, state machines and readers in several regions |
 //! | `campaign` | Many seeds on many cores |
@@ -58,6 +59,7 @@ mod lifetimes;
 mod limits;
 mod liveness;
 mod overload;
+mod overrules;
 mod policy;
 mod readers;
 mod refill;

@@ -25,7 +25,8 @@ use crate::topics::TopicWork;
 use crate::trims::TrimWork;
 use crate::workload::Workload;
 use crate::{
-    Limits, MARKS, Shape, Transcript, Verdict, World, contention, damage, lifetimes, liveness, readers,
+    Limits, MARKS, Shape, Transcript, Verdict, World, contention, damage, lifetimes, liveness, overrules,
+    readers,
 };
 
 /// How often the flow between regions is judged, and how many times more after the last heal.
@@ -71,6 +72,8 @@ pub enum Family {
     Damage,
     /// Restless groups, state machines and readers, in several regions.
     Readers,
+    /// Lanes are overruled as they split, between restores and changes of regions.
+    Overrules,
 }
 
 pub fn run_seed(family: Family, seed: u64, trace: bool) -> Outcome {
@@ -80,6 +83,7 @@ pub fn run_seed(family: Family, seed: u64, trace: bool) -> Outcome {
         Family::Faults => simulate(seed, &mut choices, &mut tally, &mut delays),
         Family::Lifetimes => lifetimes::run(seed, &mut choices, &mut tally),
         Family::Readers => readers::run(seed, &mut choices, &mut tally),
+        Family::Overrules => overrules::run(seed, &mut choices, &mut tally),
         Family::Damage => damage::run(seed, &mut choices, &mut tally),
     });
     let verdict = Verdict::of(seed, panic, &delays);

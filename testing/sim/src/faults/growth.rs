@@ -17,7 +17,11 @@ pub struct Growth(Rng);
 
 impl Growth {
     pub fn of(seed: u64) -> Option<Self> {
-        (seed % 11 < 4).then(|| Self(Rng::with_seed(seed.rotate_left(36))))
+        (seed % 11 < 4).then(|| Self::always(seed))
+    }
+
+    pub fn always(seed: u64) -> Self {
+        Self(Rng::with_seed(seed.rotate_left(36)))
     }
 
     /// Has the faults order it within `length`, so many times at most. Some come at once, so that the new lanes meet more faults.
