@@ -589,6 +589,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4504](bug-4504-a-bookmark-from-a-missing-lane-waited.md) | low | fixed | A bookmark from a lane that the region lacks waited until its timeout |
 | [4530](bug-4530-kafkas-connections-were-capped-in-silence.md) | medium | fixed | Kafka's connections were capped in silence |
 | [4531](bug-4531-compressed-batches-held-up-other-producers.md) | medium | fixed | A few compressed batches held up their token's other producers |
+| [4532](bug-4532-atomic-appends-stormed-an-overloaded-region.md) | medium | fixed | Atomic appends stormed an overloaded region with retries |
 | [4550](bug-4550-a-pause-of-the-disks-thread-shrank-the-window-for-copies.md) | medium | fixed | A pause of the disk's thread shrank the window for copies |
 | [4551](bug-4551-each-page-listed-the-rest-of-its-extent.md) | low | fixed | Each page of some shards listed all the rest of its extent |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
