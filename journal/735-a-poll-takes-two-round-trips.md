@@ -1,6 +1,6 @@
 # 735: A poll takes two round trips
 
-2027-01-10. Status: in use. Code: `machine/{history,follow}.rs` and `machine/read/{end,merge}.rs` in `client`.
+2027-01-10. Status: in use, but for the third change, which [770](770-a-polls-reads-are-spread-again.md) undid. Code: `machine/{history,follow}.rs` and `machine/read/{end,merge}.rs` in `client`.
 
 **The problem.** A read from a bookmark to the end took up to four round trips: `Verify` for each remote anchor, `End`, the reads, and then `AdvanceClock`.
 The end was the highest clock among its lanes and the epoch lane, and every lane had to reach that, even if the poll had found nothing.

@@ -189,6 +189,7 @@ Older entries use earlier words:
 | 653 | [Pages as slices](653-pages-as-slices.md) | In use |
 | 654 | [Heavy readers move to another thread](654-heavy-readers-move.md) | In use |
 | 735 | [A poll takes two round trips](735-a-poll-takes-two-round-trips.md) | In use |
+| 770 | [A poll's reads are spread over the nodes again](770-a-polls-reads-are-spread-again.md) | In use |
 | 736 | [Updates leave out quiet streams](736-updates-leave-out-quiet-streams.md) | In use |
 | 655 | [Prefetching in the SDK and the benchmark's tails](655-prefetching-in-the-sdk.md) | In use |
 

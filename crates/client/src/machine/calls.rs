@@ -74,8 +74,6 @@ struct Call {
     turn: usize,
     /// It prefers the gateway, which is the first to have what is new, until a replica says that it is crowded.
     is_spread: bool,
-    /// It prefers this node to the gateway, since its reader's other reads go there.
-    companion: Option<NodeId>,
     /// For a read of history: the nodes that were named as holding it, and have yet to fail. They come first.
     holders: Vec<NodeId>,
     read_stream: ReadStream,
@@ -150,12 +148,10 @@ impl Call {
             Target::Replica(lane) => {
                 let replicas = view.replicas(lane);
                 let origin = if let Request::Read(read) = request { read.stream.origin } else { view.origin };
-                let companion = replicas.iter().position(|node| Some(*node) == self.companion);
                 let first = self.turn
-                    + match companion {
-                        _ if self.is_spread => self.mailbox.choose(replicas),
-                        Some(place) => place,
-                        None => Layout::gateway(view.origin, origin, replicas.len()),
+                    + match self.is_spread {
+                        true => self.mailbox.choose(replicas),
+                        false => Layout::gateway(view.origin, origin, replicas.len()),
                     };
                 let replicas = (0..replicas.len()).map(|step| replicas[(first + step) % replicas.len()]);
                 self.holders.iter().copied().chain(replicas).find(connected)
@@ -266,18 +262,12 @@ impl Calls {
             is_turned_away: false,
             turn: 0,
             is_spread: false,
-            companion: None,
             holders: Vec::new(),
             read_stream: ReadStream::default(),
             held_by: None,
         };
         self.calls.insert(id, Box::new(call));
         id
-    }
-
-    /// Has a cursor try this node first, if it is a replica.
-    pub fn prefer(&mut self, id: CallId, node: NodeId) {
-        self.calls.entry(id).and_modify(|call| call.companion = Some(node));
     }
 
     /// Sends the request that `build` makes from the call's id.

@@ -1,7 +1,5 @@
 //! Readers that share a client. Each gets what it would get alone, and together they cost what they read.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{Start, Until};
@@ -239,17 +237,15 @@ fn reads_from_bookmarks_take_one_page_of_each_stream_and_share_their_question_to
 
 /// Each lane is read as far as its own end, so only an entry can make a poll wait for another lane's clock.
 #[test]
-fn a_poll_that_finds_no_fresh_entry_asks_one_node_and_advances_no_clock() {
+fn a_poll_that_finds_no_fresh_entry_advances_no_clock() {
     let mut world = World::healthy(Shape::of(&[3, 3], 3, SHARDS));
     let (writers, session) = ([EAST, FAR].map(|region| world.new_session(region)), world.new_session(EAST));
     writers.into_iter().for_each(|writer| _ = world.append_in_turn(writer, 0, 2));
     world.run_for(SECOND);
     let mut poll = world.read(session, &[0], Start::Beginning, Until::End);
     world.run_for(SECOND);
-    let (client, nodes) = (Party::Client(world.client_of(session)), Rc::new(RefCell::new(Vec::new())));
-    let asked = nodes.clone();
+    let client = Party::Client(world.client_of(session));
     let advances = world.count_messages(move |it| {
-        asked.borrow_mut().extend(matches!(it.request(), Some(Request::Read(_))).then_some(it.to));
         it.from == client && matches!(it.request(), Some(Request::AdvanceClock { .. }))
     });
     for step in 0..2000 {
@@ -260,8 +256,7 @@ fn a_poll_that_finds_no_fresh_entry_asks_one_node_and_advances_no_clock() {
             poll = world.resume_reading(session, &world.saved_bookmark(poll).unwrap(), Until::End);
         }
     }
-    nodes.borrow_mut().dedup();
-    assert_eq!((advances.count(), nodes.borrow().len()), (0, 1));
+    assert_eq!(advances.count(), 0);
     world.finish();
 }
 

@@ -102,15 +102,6 @@ impl Merge {
         self.admissions.end = Some((clock, deps));
     }
 
-    /// If one node heads all of its lanes, has the other reads go there too, in the same packet. It is for a reader that has
-    /// an end, since every replica has what was admitted by then.
-    pub fn read_at_head(&self, ctx: &mut OpContext) {
-        let mut heads = self.local.iter().map(|cursor| ctx.view.head(cursor.stream.lane));
-        if let Some(head) = heads.next().flatten().filter(|head| heads.all(|it| it == Some(*head))) {
-            self.remote.iter().for_each(|cursor| ctx.calls.prefer(cursor.call, head));
-        }
-    }
-
     /// Keeps what the merge that it replaces had learned of the region.
     pub fn succeed(&mut self, old: &Self) {
         (self.newest, self.end) = (old.newest, old.end);

@@ -256,10 +256,6 @@ impl OpenPass {
             reader.merge.newest = end;
             if let Some(search) = self.search.as_ref().filter(|_| self.until == Until::End) {
                 reader.merge.end_at(end.clock, end.deps, |lane| search.goal(lane));
-                // A replay is better spread over the nodes.
-                if matches!(self.start, Start::Bookmark(_)) {
-                    reader.merge.read_at_head(ctx);
-                }
             }
             return Ok(Some(reader));
         }
