@@ -35,6 +35,7 @@ use self::moves::Balancer;
 pub use self::throttle::MAX_THROTTLED_BYTES;
 use self::throttle::Throttle;
 use super::balance::work_of;
+use super::coalescing;
 use super::heavy_reader::PageLoad;
 use super::worker::Worker;
 use crate::metrics::{GaugeShare, LatencySamples};
@@ -376,6 +377,7 @@ impl Clients {
             .await?;
             client.listening_since.set(None);
             client.work.update(|work| work + work_of(read_bytes));
+            coalescing::record_size(read_bytes);
             if read_bytes > 0 && client.authorization.meter.is_counting() {
                 client.throttle.heard_at.set(Instant::now());
                 client.authorization.meter.count_requests(messages.len());
