@@ -103,6 +103,11 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         }
     }
 
+    /// Brings open rows into the cache. These misses overlap, where those of one update after another would not.
+    pub fn prefetch(&self, keys: impl Iterator<Item = K>) {
+        keys.filter_map(|key| self.open.get(&key)).for_each(sennit_wire::prefetch);
+    }
+
     /// Changes a row. If there is none it is made from `blank`, if that is given.
     pub fn update(&mut self, key: K, blank: Option<V>, change: impl FnOnce(&mut V)) {
         let row = match self.open.get_mut(&key) {

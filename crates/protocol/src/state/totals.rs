@@ -148,6 +148,7 @@ impl Totals {
     /// Does what [`Self::count`] did at the head that wrote this record.
     pub fn follow(&mut self, record: &Record) {
         let Some(stream) = self.0.get_mut(&record.header().stream.origin) else { return };
+        stream.shards.prefetch(record.outline().iter().map(|chunk| chunk.shard));
         for chunk in record.outline() {
             let Some(total) = chunk.total() else { continue };
             stream.update(chunk.shard, |row| {

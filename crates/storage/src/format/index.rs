@@ -22,8 +22,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sennit_wire::{
-    ChunkOutline, Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, put_varint, take_number,
-    take_u32, take_varint, varint_width,
+    ChunkOutline, Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, prefetch, put_varint,
+    take_number, take_u32, take_varint, varint_width,
 };
 
 use super::item::HEADER_BYTES;
@@ -39,6 +39,9 @@ const VERSION: u32 = 4;
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
 const _: () = assert!(sennit_wire::MAX_BUNDLED_RECORDS <= MAX_EXTENT_ROWS);
+
+/// Room for a shard's first 20 postings or so. To grow from nothing took as long as to encode them.
+const USUAL_POSTINGS_BYTES: usize = 256;
 
 /// Where an item is in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -297,13 +300,19 @@ impl IndexDirectory {
 
 fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
     let mut by_shard: FxHashMap<Shard, (Stamp, Posting, Vec<u8>)> = FxHashMap::default();
+    by_shard.reserve(rows.iter().map(|row| row.outline.len()).max().unwrap_or(0));
+    let blank = || (Stamp::ZERO, Posting::default(), Vec::with_capacity(USUAL_POSTINGS_BYTES));
     let (mut locations, mut end) = (Vec::new(), 0);
     for (row, number) in rows.iter().zip(0..) {
         put_varint(&mut locations, row.location.offset - end);
         put_varint(&mut locations, row.location.body_bytes.into());
         end = row.location.end();
+        // An outline has been out of the cache since its record was written.
+        if let Some(next) = rows.get(number as usize + 1) {
+            next.outline.iter().for_each(prefetch);
+        }
         for (offset, chunk) in row.chunks() {
-            let (newest, previous, encoded) = by_shard.entry(chunk.shard).or_default();
+            let (newest, previous, encoded) = by_shard.entry(chunk.shard).or_insert_with(blank);
             let posting = Posting { row: number, offset, length: chunk.length, sum: chunk.sum };
             posting.put_after(previous, encoded);
             *previous = posting;
