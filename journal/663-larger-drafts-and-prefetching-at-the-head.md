@@ -1,6 +1,6 @@
 # 663: Larger drafts, and prefetching at the head
 
-2027-01-10. Status: rejected. Code: [`record_builder.rs`](../crates/protocol/src/lane/log/record_builder.rs) is as it was.
+2027-01-10. Status: rejected, but prefetching was [later timed and kept](772-prefetching-in-the-servers.md). Code: [`record_builder.rs`](../crates/protocol/src/lane/log/record_builder.rs) is as it was.
 
 ## The problem
 

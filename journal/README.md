@@ -368,6 +368,8 @@ Older entries use earlier words:
 | 701 | [The kernel's queue follows a connection's rate](701-the-send-queue-follows-the-rate.md) | In use |
 | 702 | [Copies keep their fair share of the disk](702-copies-keep-their-fair-share.md) | Rejected |
 | 703 | [The figures at 3 million a second, and the roofline](703-the-figures-at-three-million.md) | A measurement |
+| 771 | [A thread whose reads are large does not pause](771-large-reads-do-not-pause.md) | In use |
+| 772 | [Prefetching in the servers](772-prefetching-in-the-servers.md) | In use |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
 | 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
