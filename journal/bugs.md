@@ -587,11 +587,17 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4502](bug-4502-links-called-a-stamp-of-a-new-lane-unknown.md) | low | fixed | `links` and `offset_of` called a real stamp of a new lane unknown |
 | [4503](bug-4503-a-context-lost-its-causes-on-a-new-lane.md) | low | fixed | A context lost its causes on a new lane |
 | [4504](bug-4504-a-bookmark-from-a-missing-lane-waited.md) | low | fixed | A bookmark from a lane that the region lacks waited until its timeout |
+| [4505](bug-4505-a-gap-overtook-earlier-entries.md) | high | fixed | A gap overtook the earlier entries of other lanes |
+| [4506](bug-4506-an-overruled-epoch-lane-admitted-anew.md) | high | fixed | An overruled epoch lane admitted anew what it had lost |
+| [4507](bug-4507-an-overruled-lane-never-copied-what-was-admitted.md) | medium | fixed | An overruled lane never copied what its region had admitted |
+| [4508](bug-4508-the-way-past-a-gap-skipped-a-bundle.md) | medium | fixed | The stamp that leads past a gap skipped a whole bundle |
+| [4509](bug-4509-a-lane-opened-on-recent-snapshots.md) | medium | fixed | A lane opened on recent snapshots that lacked half of an atomic entry |
 | [4530](bug-4530-kafkas-connections-were-capped-in-silence.md) | medium | fixed | Kafka's connections were capped in silence |
 | [4531](bug-4531-compressed-batches-held-up-other-producers.md) | medium | fixed | A few compressed batches held up their token's other producers |
 | [4532](bug-4532-atomic-appends-stormed-an-overloaded-region.md) | medium | fixed | Atomic appends stormed an overloaded region with retries |
 | [4550](bug-4550-a-pause-of-the-disks-thread-shrank-the-window-for-copies.md) | medium | fixed | A pause of the disk's thread shrank the window for copies |
 | [4551](bug-4551-each-page-listed-the-rest-of-its-extent.md) | low | fixed | Each page of some shards listed all the rest of its extent |
+| [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | **open** | A reader stopped for three seconds in a catch-up |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 | [4571](bug-4571-each-new-coordinator-renewed-a-dead-kafka-member.md) | medium | fixed | Each new coordinator renewed a dead Kafka member |
 
