@@ -7,4 +7,5 @@ If the shard had since moved to a child, it found nothing. An operator who follo
 
 The search now goes on in each later lane of the reader's shards. A loss in the parent from after the shards had left no longer fails their reader either.
 
-The test is `handover::a_reader_that_meets_a_gap_in_the_parent_is_told_of_the_childs_first_entry`. Nothing tests the second change.
+The test is `handover::a_reader_that_meets_a_gap_in_the_parent_is_told_of_the_childs_first_entry`. That of the second change is `a_loss_in_the_parent_after_the_split_fails_no_reader_of_a_shard_that_has_left`.
+It covers a gap's mark. No test covers a replica's answer `Damaged`, since a replica still knows the shards of a record whose entries are spoiled.

@@ -6,8 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import pytest
 from confluent_kafka import Consumer
 
+from clients import FRANZ, JAVA_CLIENT, Client, Record, require
 from test_history import REGIONS, Trial
 
 
@@ -56,3 +58,31 @@ def test_the_checker_passes_a_history_in_which_lanes_split(own_cluster: Callable
     assert all(offsets == list(range(len(offsets))) for offsets in got.values()) and len(assignments) == 1
     trial.history.write(tmp_path / "history")
     print(cluster.run("check", tmp_path / "history"))
+
+
+@pytest.mark.parametrize("client", [JAVA_CLIENT, FRANZ], ids=lambda it: it.name)
+def test_other_clients_produce_and_resume_through_splits(own_cluster: Callable[..., Any], client: Client) -> None:
+    """Each job runs beside a split, and the group resumes after it."""
+    require(client.language)
+    cluster, topic = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "1"), "orders"
+    cluster.run("topic", "create", topic, "--shards", 8)
+    acknowledged: dict[bytes, tuple[int, int]] = {}
+    consumed: list[Record] = []
+    with ThreadPoolExecutor(1) as operator:
+        for lanes in [2, 3, 8]:
+            growth = operator.submit(cluster.run, "admin", "grow", "--lanes", lanes, "--yes")
+            has_grown = False
+            while not has_grown:
+                has_grown = growth.done()
+                values = [str(len(acknowledged) + number).encode() for number in range(5000)]
+                records = [Record(value, key=value) for value in values]
+                places = client.produce(cluster.bootstrap(), topic, records, idempotent=True)
+                acknowledged.update(zip(values, places, strict=True))
+            growth.result()
+            consumed += client.consume(cluster.bootstrap(), topic, len(acknowledged) - len(consumed), group="billing")
+
+    assert len(consumed) == len(acknowledged)
+    assert {it.value: it.place for it in consumed} == acknowledged
+    for partition in range(8):
+        offsets = [it.offset for it in consumed if it.partition == partition]
+        assert offsets == list(range(len(offsets)))

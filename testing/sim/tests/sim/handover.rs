@@ -897,3 +897,44 @@ fn a_gap_in_the_child_comes_after_the_parents_entries() {
         assert!(matches!(reader.next().await, Some(Err(ReadError::Damaged { .. }))));
     });
 }
+
+/// BUG-4445. Nobody knows which shards a lost record had, so it has a gap for each that the parent has ever held.
+#[test]
+fn a_loss_in_the_parent_after_the_split_fails_no_reader_of_a_shard_that_has_left() {
+    const NEEDLE: &str = "an entry of a shard that stays, which every disk loses";
+    let mut shape = shape(&[3, 1]);
+    shape.storage.cache_bytes = 0;
+    let mut world = World::healthy(shape);
+    let process = connect(&mut world, EAST);
+    call(&mut world, &process, async |it| it.append(MOVED, "0").await.unwrap());
+    grow(&mut world, 3);
+    call(&mut world, &process, async |it| it.append(4, "kept").await.unwrap());
+    world.run_for(SECOND);
+    world.isolate(WEST);
+    call(&mut world, &process, async |it| it.append(4, NEEDLE).await.unwrap());
+    world.run_for(SECOND);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.spoil(node, NEEDLE.as_bytes()));
+    call(&mut world, &process, async |it| {
+        let mut reader = it.read([4], Start::Beginning, Until::End).await.unwrap();
+        while reader.next().await.expect("the record is intact").is_ok() {}
+    });
+    world.mend_all();
+    call(&mut world, &process, async |it| it.append(MOVED, "1").await.unwrap());
+    for _ in 0..60 {
+        world.run_for(SECOND);
+        world.accept_losses(EAST);
+    }
+
+    // The reader's cursor in the parent goes on while the other lane keeps its entry from being merged.
+    world.delay_messages(
+        SECOND,
+        |it| matches!(it.request(), Some(Request::Read(read)) if read.stream.lane == Lane(1)),
+    );
+    for region in [EAST, WEST] {
+        let reader = connect(&mut world, region);
+        call(&mut world, &reader, async |it| {
+            assert!(meets_gap(&it, 4).await);
+            assert_eq!(numbers(&read(&it, [1, MOVED], Start::Beginning).await.0), [0, 1]);
+        });
+    }
+}
