@@ -5,7 +5,8 @@
 //! it is copied, and a reader fails only if an entry that it wanted is really gone. See journal/114.
 //!
 //! A trim can put a *hold* on the last of its entries, which kept entries need for their offsets. Those stay on disk, and
-//! a page has a tombstone for each, so that they can still be counted.
+//! a page has a *blank* for each, so that they can still be counted. A blank is a tombstone for exactly one entry. It is
+//! also what is stored where an entry's bytes must go and its place must stay. See journal/830.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +17,8 @@ use crate::{
     Wire, chunks,
 };
 
-/// In place of [`Tombstone::regions`], in a page: it stands for just one entry, which is held.
-const HELD: u8 = u8::MAX;
+/// Added to [`Tombstone::regions`] in a blank.
+const BLANK: u8 = 0x80;
 
 /// One stream's cutoffs, or a change to them. None of them ever falls.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -135,20 +136,31 @@ pub struct Tombstone {
     pub cutoff: Stamp,
     /// The first so many regions of the cluster file had those entries by then. A later one joined too late.
     pub regions: u8,
+    /// It stands for just one entry, and can be counted as that.
+    pub is_blank: bool,
+}
+
+impl Tombstone {
+    pub(crate) fn write(self, time_ms: u64, out: &mut ChunksBuilder) {
+        let regions = if self.is_blank { self.regions | BLANK } else { self.regions };
+        out.add_tombstone(self.shard, self.newest, time_ms, (self.cutoff, regions).to_bytes());
+    }
 }
 
 impl ChunkEntry<'_> {
     /// Whether it is a tombstone for any number of entries.
     pub(crate) fn is_erased(&self, shard: Shard) -> bool {
-        self.tombstone(shard).is_some_and(|it| it.regions != HELD)
+        self.tombstone(shard).is_some_and(|it| !it.is_blank)
     }
 
     /// The marks of a [gap record](crate::Gap) have the same flag, and are not tombstones.
     #[inline]
     pub fn tombstone(&self, shard: Shard) -> Option<Tombstone> {
         (self.is_tombstone && shard != Shard::ADMISSIONS && self.gap().is_none()).then(|| {
-            let (cutoff, regions) = Wire::from_bytes(Bytes::copy_from_slice(&self.data)).unwrap_or_default();
-            Tombstone { shard, newest: self.stamp, cutoff: self.stamp.max(cutoff), regions }
+            let (cutoff, regions) =
+                <(Stamp, u8)>::from_bytes(Bytes::copy_from_slice(&self.data)).unwrap_or_default();
+            let (newest, is_blank) = (self.stamp, regions & BLANK != 0);
+            Tombstone { shard, newest, cutoff: newest.max(cutoff), regions: regions & !BLANK, is_blank }
         })
     }
 }
@@ -161,14 +173,45 @@ impl Record {
             let (cutoff, mut tombstones) = (cutoff(chunk.shard), 0);
             cutoff > Stamp::ZERO
                 && chunk.entries().map_while(Result::ok).any(|entry| {
-                    let is_tombstone = entry.tombstone(chunk.shard).is_some();
-                    tombstones += usize::from(is_tombstone);
-                    if is_tombstone { tombstones > 1 } else { entry.stamp <= cutoff }
+                    let is_erased = entry.is_erased(chunk.shard);
+                    tombstones += usize::from(is_erased);
+                    if is_erased { tombstones > 1 } else { entry.stamp <= cutoff }
                 })
         };
-        self.chunks()
-            .any(would_change)
-            .then(|| self.rewrite(|chunk| EntryFilter::of(chunk, cutoff(chunk.shard), regions)))
+        self.chunks().any(would_change).then(|| {
+            self.rewrite(|chunk| {
+                let mut filter = EntryFilter::of(chunk, cutoff(chunk.shard), regions);
+                move |entry, out| filter.copy(entry, self.bytes(), out)
+            })
+        })
+    }
+
+    /// Whether any entry at or below its shard's cutoff still has its bytes.
+    pub fn has_bytes_through(&self, cutoff: impl Fn(Shard) -> Stamp) -> bool {
+        self.chunks().any(|chunk| {
+            let cutoff = cutoff(chunk.shard);
+            cutoff > Stamp::ZERO
+                && chunk.entries().map_while(Result::ok).any(|it| !it.is_tombstone && it.stamp <= cutoff)
+        })
+    }
+
+    /// The same record or bundle, with a blank in place of each such entry. None if it has none.
+    pub fn with_blanks(&self, regions: u8, cutoff: impl Fn(Shard) -> Stamp) -> Option<Self> {
+        self.has_bytes_through(&cutoff).then(|| {
+            self.rewrite(|chunk| {
+                let (shard, cutoff) = (chunk.shard, cutoff(chunk.shard));
+                move |entry, out| {
+                    if entry.is_tombstone || entry.stamp > cutoff {
+                        out.copy(shard, entry, self.bytes());
+                    } else {
+                        // A cutoff of zero reads as the entry's own stamp, and takes less room.
+                        Tombstone { shard, newest: entry.stamp, cutoff: Stamp::ZERO, regions, is_blank: true }
+                            .write(entry.time_ms, out);
+                    }
+                    true
+                }
+            })
+        })
     }
 }
 
@@ -182,7 +225,7 @@ pub fn chunks_with_tombstones(
     for chunk in chunks(fragment).map_while(Result::ok) {
         let (cutoff, erasable) = (cutoff(chunk.shard), erasable(chunk.shard));
         let is_held = |entry: &ChunkEntry| {
-            erasable < entry.stamp && entry.stamp <= cutoff && entry.tombstone(chunk.shard).is_none()
+            erasable < entry.stamp && entry.stamp <= cutoff && !entry.is_erased(chunk.shard)
         };
         let has_held = erasable < cutoff && chunk.entries().map_while(Result::ok).any(|it| is_held(&it));
         let mut verdicts = EntryFilter::of(&chunk, erasable, 0);
@@ -193,8 +236,9 @@ pub fn chunks_with_tombstones(
         for entry in chunk.entries().map_while(Result::ok) {
             if is_held(&entry) {
                 // The mark of a loss stands for any number of entries.
-                let regions = if entry.gap().is_some() { 0 } else { HELD };
-                builder.add_tombstone(chunk.shard, entry.stamp, entry.time_ms, (cutoff, regions).to_bytes());
+                let (shard, is_blank) = (chunk.shard, entry.gap().is_none());
+                Tombstone { shard, newest: entry.stamp, cutoff, regions: 0, is_blank }
+                    .write(entry.time_ms, &mut builder);
             } else {
                 verdicts.copy(entry, fragment, &mut builder);
             }
@@ -208,7 +252,7 @@ pub fn chunks_with_tombstones(
 ///
 /// The tombstone comes where the last entry that it stands for did, and has the highest of their stamps and times. So
 /// whoever would have been given any of them, by its record, its stamp or its time, is given the tombstone.
-pub(crate) struct EntryFilter {
+struct EntryFilter {
     cutoff: Stamp,
     /// How many entries are still to go.
     gone: usize,
@@ -219,8 +263,8 @@ pub(crate) struct EntryFilter {
 impl EntryFilter {
     fn of(chunk: &ShardChunk, cutoff: Stamp, regions: u8) -> Self {
         let (mut gone, mut time_ms) = (0, 0);
-        let mut tombstone = Tombstone { shard: chunk.shard, newest: Stamp::ZERO, cutoff, regions };
-        let is_gone = |it: &ChunkEntry| it.tombstone(chunk.shard).is_some() || it.stamp <= cutoff;
+        let mut tombstone = Tombstone { shard: chunk.shard, newest: Stamp::ZERO, cutoff, regions, is_blank: false };
+        let is_gone = |it: &ChunkEntry| it.is_erased(chunk.shard) || it.stamp <= cutoff;
         for entry in chunk.entries().map_while(Result::ok).filter(is_gone) {
             (gone, time_ms) = (gone + 1, time_ms.max(entry.time_ms));
             tombstone.newest = tombstone.newest.max(entry.stamp);
@@ -231,15 +275,15 @@ impl EntryFilter {
     }
 
     /// To be called with each of the chunk's entries in turn. Returns whether it added anything.
-    pub(crate) fn copy(&mut self, entry: ChunkEntry, within: &Bytes, out: &mut ChunksBuilder) -> bool {
-        let Tombstone { shard, newest, cutoff, regions } = self.tombstone;
-        if entry.tombstone(shard).is_none() && entry.stamp > self.cutoff {
+    fn copy(&mut self, entry: ChunkEntry, within: &Bytes, out: &mut ChunksBuilder) -> bool {
+        let shard = self.tombstone.shard;
+        if !entry.is_erased(shard) && entry.stamp > self.cutoff {
             out.copy(shard, entry, within);
             return true;
         }
         self.gone -= 1;
         if self.gone == 0 {
-            out.add_tombstone(shard, newest, self.time_ms, (cutoff, regions).to_bytes());
+            self.tombstone.write(self.time_ms, out);
         }
         self.gone == 0
     }
@@ -327,6 +371,25 @@ mod tests {
             rebundle(&trimmed)[0].with_tombstones(1, &cutoff),
             Record::join(&records).with_tombstones(1, &cutoff)
         );
+    }
+
+    #[test]
+    fn blanks_keep_their_entries_places_until_a_cutoff_passes_them() {
+        let records: Vec<_> = (1..=6).map(record).collect();
+        let blanked = Record::join(&records).with_blanks(2, first_shard_through(4)).unwrap();
+        assert_eq!(times(&chunks_of(&blanked), 1), [-1, -2, -3, -4, 5, 6]);
+        assert_eq!(times(&chunks_of(&blanked.entries_from(3)), 1), [-3, -4, 5, 6]);
+        assert!(blanked.tombstones().all(|(_, it)| it.is_blank && it.regions == 2));
+        assert_eq!(blanked.with_blanks(2, first_shard_through(4)), None);
+        assert!(blanked.with_least_cutoffs().tombstones().all(|(_, it)| it.is_blank));
+        assert_eq!(blanked.mended_by(&records), Record::join(&records));
+
+        let trimmed = blanked.with_tombstones(2, first_shard_through(2)).unwrap();
+        let kinds = Vec::from_iter(trimmed.tombstones().map(|(index, it)| (index, it.is_blank)));
+        assert_eq!(kinds, [(2, false), (3, true), (4, true)]);
+        assert_eq!(trimmed.with_tombstones(2, first_shard_through(2)), None);
+        let page = |record| chunks_with_tombstones(&chunks_of(record), first_shard_through(4), first_shard_through(2));
+        assert_eq!(page(&blanked), page(&Record::join(&records)));
     }
 
     #[test]

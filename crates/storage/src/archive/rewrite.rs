@@ -144,7 +144,7 @@ impl Examiner<'_> {
         let (mut weight, stream) = (Weight::default(), self.reader.stream);
         let mut add = |parts: &[ShardPart]| {
             for part in parts.iter().filter(|part| !part.shard.is_reserved()) {
-                let is_dead = part.newest <= self.rules.cutoff(stream, part.shard);
+                let is_dead = part.newest <= self.rules.dead_through(stream, part.shard);
                 *if is_dead { &mut weight.dead } else { &mut weight.live } += part.entry_bytes;
             }
         };
@@ -170,7 +170,7 @@ impl Examiner<'_> {
             .newest
             .0
             .iter()
-            .any(|(shard, newest)| newest.min(self.rules.cutoff(self.reader.stream, shard)) > start)
+            .any(|(shard, newest)| newest.min(self.rules.dead_through(self.reader.stream, shard)) > start)
     }
 
     /// None if the records before `first` can be reached only through an object that the run would supersede.

@@ -27,6 +27,8 @@ static NO_HOLDS: LazyLock<ShardStamps> = LazyLock::new(ShardStamps::default);
 pub struct DropRules {
     cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
     holds: BTreeMap<Stream, ShardStamps>,
+    /// How far each shard's entries become blanks, where its cutoff leaves them.
+    blanks: BTreeMap<Stream, ShardStamps>,
     shipped: EpochVector,
     /// With a bucket: how far it has all the entries of each stream.
     uploaded: BTreeMap<Stream, Stamp>,
@@ -39,12 +41,24 @@ impl DropRules {
         let stream = record.header().stream;
         // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.
         let is_shipped = record.stream_state().clock <= Stamp::end_of(self.shipped[stream.origin]);
-        let may_be_cut = is_shipped && self.cutoffs.contains_key(&stream);
-        may_be_cut.then(|| record.with_tombstones(self.regions, |shard| self.cutoff(stream, shard)))?
+        if !is_shipped || !self.cutoffs.contains_key(&stream) {
+            return None;
+        }
+        let cut = record.with_tombstones(self.regions, |shard| self.cutoff(stream, shard));
+        let blanked = self.blanks.get(&stream).and_then(|blanks| {
+            cut.as_ref().unwrap_or(record).with_blanks(self.regions, |it| blanks.get(it).unwrap_or_default())
+        });
+        blanked.or(cut)
     }
 
-    /// The stamp at or below which the shard's entries may go.
-    pub(crate) fn cutoff(&self, stream: Stream, shard: Shard) -> Stamp {
+    /// The stamp at or below which the shard's entries lose their bytes.
+    pub(crate) fn dead_through(&self, stream: Stream, shard: Shard) -> Stamp {
+        let blanked = self.blanks.get(&stream).and_then(|it| it.get(shard));
+        self.cutoff(stream, shard).max(blanked.unwrap_or_default())
+    }
+
+    /// The stamp at or below which they may go altogether.
+    fn cutoff(&self, stream: Stream, shard: Shard) -> Stamp {
         let Some(cutoffs) = self.cutoffs.get(&stream) else { return Stamp::ZERO };
         let erasable = cutoffs.erasable(shard, self.holds.get(&stream).unwrap_or(&NO_HOLDS));
         let cutoff = match self.uploaded.get(&stream) {
@@ -54,10 +68,15 @@ impl DropRules {
         cutoff.min(Stamp::end_of(self.shipped[stream.origin]))
     }
 
-    /// The rules for one lane, under the explicit trims of only the selected shards.
-    pub fn with_trims_of(mut self, lane: Lane, select: impl Fn(Shard) -> bool) -> Self {
+    /// The rules for one lane, under which the selected shards' explicit trims leave blanks.
+    pub fn with_blanks_for(mut self, lane: Lane, select: impl Fn(Shard) -> bool) -> Self {
         self.cutoffs.retain(|stream, _| stream.lane == lane);
-        self.cutoffs.values_mut().for_each(|it| Arc::make_mut(it).shards.retain(|shard, _| select(shard)));
+        let blanks = self.cutoffs.iter().map(|(&stream, cutoffs)| {
+            let shards = cutoffs.shards.iter().filter(|(shard, _)| select(*shard));
+            (stream, shards.map(|(shard, _)| (shard, self.cutoff(stream, shard))).collect())
+        });
+        self.blanks = blanks.collect();
+        self.cutoffs.values_mut().for_each(|it| Arc::make_mut(it).shards.retain(|shard, _| !select(shard)));
         self
     }
 
@@ -171,6 +190,7 @@ impl Store {
             cutoffs,
             uploaded,
             holds: self.retention.holds.clone(),
+            blanks: BTreeMap::new(),
             shipped: self.catalog.shipped,
             regions: self.retention.regions,
         }

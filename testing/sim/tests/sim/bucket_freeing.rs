@@ -140,7 +140,7 @@ fn an_expired_topic_leaves_the_bucket_and_then_the_region_comes_to_rest() {
 }
 
 #[test]
-fn trimmed_entries_leave_the_bucket_of_a_lone_region_and_otherwise_go_with_their_topic() {
+fn trimmed_entries_leave_the_bucket_of_the_region_that_trimmed_them() {
     for regions in [&[3][..], &[3, 1]] {
         let mut rig = Rig::new(regions, Retain::Forever).filled();
         let people = rig.people.clone();
@@ -149,12 +149,10 @@ fn trimmed_entries_leave_the_bucket_of_a_lone_region_and_otherwise_go_with_their
             let end = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
             session.trim([&people], &end).await.unwrap();
         });
+        rig.world.outwait(|world| (stored_bytes(world, EAST) > KEPT_BYTES).then(|| "nothing is freed".into()));
         if regions.len() > 1 {
-            rig.world.run_for(15 * SECOND);
-            assert!(stored_bytes(&rig.world, EAST) > 3 * KEPT_BYTES);
-            rig.delete_people();
+            assert!(stored_bytes(&rig.world, WEST) > 3 * KEPT_BYTES);
         }
-        rig.await_freeing();
         rig.finish();
     }
 }

@@ -169,11 +169,11 @@ impl Pass {
 }
 
 /// A restore gives this region's trims to the others. In their orders a trimmed entry may follow one that is kept, and is then
-/// needed for that one's offset (BUG-3786). So with several regions, it stays until it expires or its topic is deleted.
+/// needed for that one's offset (BUG-3786). So with several regions it leaves a blank, unless its topic is deleted.
 fn drop_rules(ctx: &NodeContext, builder: &RecordBuilder) -> DropRules {
     let has_one_order = ctx.setup.cluster.regions.len() == 1;
-    let may_go = |shard| has_one_order || builder.state.shard_counts.is_deleted(shard);
-    ctx.store.drop_rules().with_trims_of(builder.stream.lane, may_go)
+    let keeps_places = |shard| !has_one_order && !builder.state.shard_counts.is_deleted(shard);
+    ctx.store.drop_rules().with_blanks_for(builder.stream.lane, keeps_places)
 }
 
 fn has_work(ctx: &NodeContext, builder: &RecordBuilder) -> bool {

@@ -77,7 +77,7 @@ pub struct RestoredStream {
     generation_history: GenerationHistory,
     points: Vec<RestorePoint>,
     newest: BTreeMap<Shard, Stamp>,
-    /// Each shard's newest entry of which the backup has only a tombstone.
+    /// Each shard's newest entry of which the backup has not even a blank.
     erased: ShardStamps,
     /// The time of its newest entry that is not trimmed, or zero.
     pub newest_entry_ms: u64,
@@ -442,8 +442,9 @@ impl Restore {
             if is_cut && copier.last.closed >= cut {
                 return Ok(false);
             }
-            for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
-                if cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
+            for (_, Tombstone { shard, newest, is_blank, .. }) in record.tombstones() {
+                let is_left_out = is_blank && newest.epoch() > cut;
+                if !is_left_out && cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
                     if !self.backup.accepts_loss {
                         return Err(overtaken_error(shard));
                     }
@@ -746,7 +747,7 @@ impl Copier<'_> {
             let times = chunk.entries().flatten().map(|entry| entry.time_ms);
             self.newest_entry_ms = times.fold(self.newest_entry_ms, u64::max);
         }
-        for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
+        for (_, Tombstone { shard, newest, .. }) in record.tombstones().filter(|(_, it)| !it.is_blank) {
             self.erased.raise(shard, newest);
         }
         self.totals.follow(record);
