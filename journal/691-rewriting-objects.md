@@ -33,7 +33,7 @@ Against versitygw, with `upload_after` at 3 s, deleting a topic of 1,000 MB took
 |---|---|
 | A region that is down or cut off | Only epochs that every living region has admitted are freed (T7). The rest stay noted. Retiring the region frees them. |
 | A new region | It gets tombstones from the bucket as it would from a pack. |
-| A trim in a cluster of several regions | Its entries stay. See below. |
+| A trim in a cluster of several regions | Its entries leave blanks. See below. |
 | A trim's hold | Held entries stay, and the end of the hold notes their epochs again. |
 | A restore | It waits as above. With `--accept-loss` the cut can fall earlier, and those shards are then named as overtaken. A restored cluster examines everything once. |
 | A loss in the bucket | Nothing is rewritten, and no superseded object is deleted, until it is repaired. A repair notes its stream's epochs again. |
@@ -46,9 +46,9 @@ Against versitygw, with `upload_after` at 3 s, deleting a topic of 1,000 MB took
 ## Trims in several regions
 
 The first version dropped whatever compaction would, and 144 seeds passed. The script of [BUG-3786](bug-3786-a-restore-moved-offsets.md) then failed. A region erases a trimmed entry from its disks if no kept entry comes before it *in its own order*.
-But a restore makes every region from one bucket, and in another's order that entry may follow a kept one, whose offset then moved. So with several regions, a rewrite leaves trimmed entries until they expire or their topic is deleted.
+But a restore makes every region from one bucket, and in another's order that entry may follow a kept one, whose offset then moved. So with several regions, a rewrite at first left trimmed entries until they expired or their topic was deleted.
 
-There are two ways to free them, and neither is built.
+There were two ways to free them. [830](830-erasure.md) built the second.
 
 - Drop an entry only if every kept entry of its shard depends on it. That needs the other origins' cutoffs, which a stagger puts in other lanes, and their old dependencies.
 - Leave a tombstone for each entry, as a page does for held ones, so that they can still be counted. `Tombstone::regions` would need a flag for that, and compaction, pages and `mended_by` must not join them. This is the better one, and `erase` needs it.
@@ -60,7 +60,9 @@ There are two ways to free them, and neither is built.
 - An upload that failed after its object was stored is deleted only by a trim, or if it ends inside a later rewrite. So are superseded objects that someone copied to a new bucket.
 - `retain_bytes` goes on counting rewritten objects at their first size.
 
-## The design of `sennit erase`, which is not built
+## The first design of `sennit erase`
+
+[830](830-erasure.md) says what was built, and why it differs.
 
 It is a trim, a forced rewrite, and an account of copies.
 

@@ -241,6 +241,7 @@ Older entries use earlier words:
 | 690 | [Objects are sorted by shard](690-objects-sorted-by-shard.md) | In use |
 | 691 | [Objects that are mostly dead are rewritten](691-rewriting-objects.md) | In use |
 | 692 | [A topic's lead bounds a search by timestamp](692-a-topics-lead.md) | In use |
+| 830 | [An erasure replaces every file, and leaves blanks](830-erasure.md) | In use |
 
 ## Topics, groups and snapshots
 

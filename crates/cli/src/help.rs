@@ -65,6 +65,14 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         ],
     ),
     (
+        "erase",
+        &[
+            "sennit erase --topic customer-1042",
+            "sennit erase --topic customer-1042 --yes --wait 3600",
+            "sennit erase --shard people/7 --before people.bookmark --yes",
+        ],
+    ),
+    (
         "topic",
         &[
             "sennit topic create orders --shards 8",

@@ -125,7 +125,7 @@ async fn explain_silence(target: &Target) -> anyhow::Result<()> {
     }
 }
 
-fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
+pub fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
     let bare = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     bare.or_else(|| sennit_wire::parse_duration(text).ok()).ok_or("give a number of seconds, such as 30")
 }

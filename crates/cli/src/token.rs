@@ -24,6 +24,9 @@ pub enum Token {
         /// The shards and topics that it may trim. It may change those topics' retention
         #[arg(long, value_name = "SHARDS", default_value = "none")]
         trim: Granted,
+        /// The shards and topics that it may erase, in every region. No other grant allows that
+        #[arg(long, value_name = "SHARDS", default_value = "none")]
+        erase: Granted,
         /// Let it use `sennit admin`, and trim anything
         #[arg(long)]
         admin: bool,
@@ -89,6 +92,7 @@ impl Token {
                 append: Granted(append, appends),
                 read: Granted(read, reads),
                 trim: Granted(trim, trims),
+                erase: Granted(erase, erases),
                 admin,
             } => {
                 let shards = read_cluster(&target.file()?)?.shards;
@@ -96,17 +100,23 @@ impl Token {
                     let numbered = ranges.0.iter().filter(|(_, last)| last.topic().is_none());
                     numbered.map(|(_, last)| last.number()).max().filter(|_| !ranges.is_all())
                 };
-                if let Some(last) =
-                    last(&append).max(last(&read)).max(last(&trim)).filter(|last| *last >= shards)
+                if let Some(last) = last(&append)
+                    .max(last(&read))
+                    .max(last(&trim))
+                    .max(last(&erase))
+                    .filter(|last| *last >= shards)
                 {
                     return Err(Exit::usage(format!("there is no shard {last}; the cluster has {shards}")));
                 }
                 let trims = if trim.is_empty() { String::new() } else { format!("; trim {trims}") };
-                let note =
-                    format!("append {appends}; read {reads}{trims}{}", if admin { "; admin" } else { "" });
+                let erases = if erase.is_empty() { String::new() } else { format!("; erase {erases}") };
+                let note = format!(
+                    "append {appends}; read {reads}{trims}{erases}{}",
+                    if admin { "; admin" } else { "" }
+                );
                 println!(
                     "{}",
-                    TokensFile::add_noted(&path, &name, Grants { append, read, trim, admin }, note)?
+                    TokensFile::add_noted(&path, &name, Grants { append, read, trim, erase, admin }, note)?
                 );
             }
             Self::Renew { name } => {

@@ -36,6 +36,7 @@ mod connection;
 mod detour;
 mod discovery;
 mod driver;
+mod erase;
 mod error;
 pub mod json;
 mod json_input;
@@ -64,6 +65,7 @@ mod writer;
 
 pub use client::Client;
 pub use discovery::ClusterUrl;
+pub use erase::Copies;
 pub use error::*;
 pub use machine::{
     AppendKey, AsTopics, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation,

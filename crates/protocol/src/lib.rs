@@ -30,6 +30,7 @@
 //! | `keep::retention` | What may a lane drop? |
 //! | `keep::history` | Which nodes hold a lane's old records, and are there enough copies? |
 //! | `keep::archive` | What goes to the bucket, and how is a cluster restored from it? |
+//! | `keep::erasure` | How do erased entries leave every disk and the bucket? |
 //! | `control` | Which processes hold which lane? |
 //! | `pull` | How does a node ask another for a stream's records, and take them in order? |
 //! | `repair` | What is done about records that are missing, damaged or trimmed elsewhere? |

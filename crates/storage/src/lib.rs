@@ -48,10 +48,10 @@ mod trim;
 mod writer;
 
 pub use archive::{
-    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, BucketQueue, Examination, Examined, Expectation,
-    FileIdentity, Lost, MAX_OBJECT_BYTES, Marker, MemoryBucket, NAMES_PER_PAGE, Object, Publication,
-    RegionFolder, Rewritten, Standing, Sweep, Swept, Unlisted, Upload, Verified, claim, describe_objects,
-    read_cutoffs, read_cutoffs_after, read_manifest, upload,
+    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, BucketQueue, Erasing, Examination, Examined,
+    Expectation, FileIdentity, Lost, MAX_OBJECT_BYTES, Marker, MemoryBucket, NAMES_PER_PAGE, Object,
+    Publication, RegionFolder, Rewritten, Standing, Sweep, Swept, Unlisted, Upload, Verified, claim,
+    describe_objects, read_cutoffs, read_cutoffs_after, read_manifest, upload,
 };
 pub use counted::CountedBytes;
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
@@ -64,6 +64,6 @@ pub use placement::Placement;
 pub use query::{Answer, Found, Query, Ticket, Want};
 pub use ranges::RangeSet;
 pub use recovery::{Recovered, RecoveredLane};
-pub use store::{BucketOutcome, DropRules, HeldRange, SizeSample, Space, Store, TrimLimit};
+pub use store::{BucketOutcome, DropRules, HeldRange, Purge, SizeSample, Space, Store, TrimLimit};
 pub use trim::Trim;
 pub use writer::Lsn;

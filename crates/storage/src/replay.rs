@@ -44,6 +44,7 @@ pub struct LogReplay {
     /// The highest that the log has named.
     pub version: u32,
     pub settings: Option<RegionSettings>,
+    pub purge: Option<(crate::Purge, Option<u64>)>,
 }
 
 impl LogReplay {
@@ -155,6 +156,7 @@ impl LogReplay {
                 self.catalog.segment(id.number).max_extent_bytes = max_extent_bytes(settings.retain_bytes);
                 self.settings = Some(settings);
             }
+            MetaRecord::Purge(purge, last_old) => self.purge = Some((purge, last_old)),
             MetaRecord::HardState(note) => self.recovered.hard_state = Some(note),
             MetaRecord::Commit(lane, position) => self.prove(lane, position),
             MetaRecord::Snapshot { lane, tip, state } if tip.index() < MAX_NUMBER => {

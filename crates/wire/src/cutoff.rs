@@ -205,8 +205,14 @@ impl Record {
                         out.copy(shard, entry, self.bytes());
                     } else {
                         // A cutoff of zero reads as the entry's own stamp, and takes less room.
-                        Tombstone { shard, newest: entry.stamp, cutoff: Stamp::ZERO, regions, is_blank: true }
-                            .write(entry.time_ms, out);
+                        Tombstone {
+                            shard,
+                            newest: entry.stamp,
+                            cutoff: Stamp::ZERO,
+                            regions,
+                            is_blank: true,
+                        }
+                        .write(entry.time_ms, out);
                     }
                     true
                 }
@@ -263,7 +269,8 @@ struct EntryFilter {
 impl EntryFilter {
     fn of(chunk: &ShardChunk, cutoff: Stamp, regions: u8) -> Self {
         let (mut gone, mut time_ms) = (0, 0);
-        let mut tombstone = Tombstone { shard: chunk.shard, newest: Stamp::ZERO, cutoff, regions, is_blank: false };
+        let mut tombstone =
+            Tombstone { shard: chunk.shard, newest: Stamp::ZERO, cutoff, regions, is_blank: false };
         let is_gone = |it: &ChunkEntry| it.is_erased(chunk.shard) || it.stamp <= cutoff;
         for entry in chunk.entries().map_while(Result::ok).filter(is_gone) {
             (gone, time_ms) = (gone + 1, time_ms.max(entry.time_ms));
@@ -388,7 +395,9 @@ mod tests {
         let kinds = Vec::from_iter(trimmed.tombstones().map(|(index, it)| (index, it.is_blank)));
         assert_eq!(kinds, [(2, false), (3, true), (4, true)]);
         assert_eq!(trimmed.with_tombstones(2, first_shard_through(2)), None);
-        let page = |record| chunks_with_tombstones(&chunks_of(record), first_shard_through(4), first_shard_through(2));
+        let page = |record| {
+            chunks_with_tombstones(&chunks_of(record), first_shard_through(4), first_shard_through(2))
+        };
         assert_eq!(page(&blanked), page(&Record::join(&records)));
     }
 

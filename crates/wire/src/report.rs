@@ -45,6 +45,8 @@ pub struct Report {
     pub is_retention_suspended: bool,
     /// Whether the region is new, and has yet to catch up on the others' topics and writers' names. The same head knows.
     pub is_joining: bool,
+    /// Only the epoch lane's head has one.
+    pub erasure: Option<crate::ErasureReport>,
 }
 
 impl Report {

@@ -160,6 +160,12 @@ pub enum Request {
         /// The sum of every lane's [`overruled_ms`](crate::WriterState::overruled_ms), which each overrule changes.
         overrules: u64,
     },
+    /// To the epoch lane's head: orders an erasure in every region, and deletes its topics. It is told to retry until no reader
+    /// of this region gets the entries, and is then answered by [`Response::Trimmed`].
+    Erase {
+        id: u64,
+        erasure: Box<crate::Erasure>,
+    },
 }
 
 impl Request {

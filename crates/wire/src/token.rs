@@ -14,13 +14,52 @@ use std::sync::{PoisonError, RwLock};
 use bytes::Bytes;
 
 use crate::{
-    Bookmark, MAX_INCARNATIONS, MAX_TOPIC_SHARDS, MAX_TOPICS, Malformed, Shard, TopicId, Wire, has_shard,
+    Bookmark, Decoder, Encoder, MAX_INCARNATIONS, MAX_TOPIC_SHARDS, MAX_TOPICS, Malformed, Schema, Shard,
+    TopicId, Trailing, Wire, has_shard,
 };
 
-#[derive(Clone, Wire)]
+#[derive(Clone)]
 pub struct Token {
     pub grants: Grants,
     pub secret: Bytes,
+}
+
+/// A token as it is encoded. The grant to erase follows this, unless it is empty, as in all tokens from before it existed.
+mod encoded {
+    use super::*;
+
+    #[derive(Wire)]
+    pub struct Token {
+        pub grants: Grants,
+        pub secret: Bytes,
+    }
+
+    #[derive(Wire)]
+    pub struct Grants {
+        pub append: ShardRanges,
+        pub read: ShardRanges,
+        pub trim: ShardRanges,
+        pub admin: bool,
+    }
+}
+
+impl Wire for Token {
+    /// It leaves out the trailing field.
+    fn describe(schema: &mut Schema) {
+        encoded::Token::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        let Self { grants: Grants { append, read, trim, erase, admin }, secret } = self.clone();
+        let grants = encoded::Grants { append, read, trim, admin };
+        (encoded::Token { grants, secret }, Trailing(erase)).encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let (encoded::Token { grants, secret }, Trailing(erase)) = Wire::decode(input)?;
+        let encoded::Grants { append, read, trim, admin } = grants;
+        Ok(Self { grants: Grants { append, read, trim, erase, admin }, secret })
+    }
 }
 
 impl Token {
@@ -34,12 +73,14 @@ impl Token {
 }
 
 /// Any token may ask for status and metrics. All else must be granted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Grants {
     pub append: ShardRanges,
     pub read: ShardRanges,
     /// May trim these shards, and change the retention of these topics.
     pub trim: ShardRanges,
+    /// May [erase](crate::Erasure) these shards and topics, in every region. No other grant implies it.
+    pub erase: ShardRanges,
     /// May give [orders](crate::AdminCommand) to the controller, and trim anything.
     pub admin: bool,
 }
@@ -55,11 +96,13 @@ const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u64::MAX));
 const OUTLINE_RANGES: usize = 16;
 
 impl Grants {
+    /// An administrator's, which do not include erasing.
     pub fn everything() -> Self {
         Self {
             append: ShardRanges::all(),
             read: ShardRanges::all(),
             trim: ShardRanges::default(),
+            erase: ShardRanges::default(),
             admin: true,
         }
     }
@@ -205,9 +248,10 @@ impl fmt::Display for ShardRanges {
 impl fmt::Display for Grants {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let trim = if self.trim.is_empty() { String::new() } else { format!("; trim {}", self.trim) };
+        let erase = if self.erase.is_empty() { String::new() } else { format!("; erase {}", self.erase) };
         write!(
             f,
-            "append {}; read {}{trim}{}",
+            "append {}; read {}{trim}{erase}{}",
             self.append,
             self.read,
             if self.admin { "; admin" } else { "" }

@@ -22,6 +22,7 @@ mod event;
 mod file;
 mod header;
 mod ledger;
+pub mod marks;
 mod report;
 
 pub use check::{Checker, check};

@@ -85,6 +85,9 @@ impl Samples {
         let cutoffs =
             vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen, is_held: false }];
         self.value("request", &Request::Trim { id: 1, lane, cutoffs, seen: Vec::new() });
+        let shards = [(sennit_wire::Shard(0), user.session.context().seen)].into();
+        let erasure = sennit_wire::Erasure { topics: [(TopicId(1), Default::default())].into(), shards };
+        self.value("request", &Request::Erase { id: 1, erasure: Box::new(erasure) });
         self.value(
             "request",
             &Request::Cutoffs {

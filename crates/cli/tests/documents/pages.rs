@@ -138,6 +138,15 @@ fn the_snippet_on_trims_does_what_it_says() {
 }
 
 #[test]
+fn the_erasures_do_what_their_page_says() {
+    let terminal = Terminal::new();
+    let _dev = start_small_dev(&terminal);
+    let [erasures] = snippets("docs/ERASURE.md", "sh");
+    let printed = terminal.run(&erasures);
+    assert_eq!(["erased from every", "Monday", "Tuesday"].map(|it| printed.matches(it).count()), [2, 0, 1]);
+}
+
+#[test]
 fn the_example_of_settings_is_valid() {
     let [settings] = snippets("docs/reference/settings.md", "toml");
     let config = format!("name = 'east-1'\ncluster = 'cluster.toml'\ndata = 'data'\n{settings}");

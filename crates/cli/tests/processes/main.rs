@@ -11,6 +11,7 @@ mod command_line;
 mod damage;
 mod dev;
 mod disks;
+mod erase;
 mod failover;
 mod files;
 mod groups;

@@ -410,7 +410,7 @@ impl Calls {
             (Some(Request::Report { .. }), Response::Report { .. })
             | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::SetSettings { .. } | Request::MarkBucket { .. }), Response::Settings { .. })
-            | (Some(Request::Trim { .. }), Response::Trimmed { .. })
+            | (Some(Request::Trim { .. } | Request::Erase { .. }), Response::Trimmed { .. })
             | (Some(Request::Clocks { .. }), Response::Clocks { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Count { .. }), Response::Counts { .. })

@@ -16,6 +16,7 @@ mod barrier;
 mod cadence;
 mod calls;
 mod entry;
+mod erase;
 mod follow;
 mod framed;
 mod group;
@@ -67,6 +68,7 @@ use self::barrier::Barriers;
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::entry::Entry;
+pub(crate) use self::erase::{EraseShards, EraseTopic};
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{

@@ -5,7 +5,7 @@ use std::fmt;
 use super::{BucketStatus, NodeStatus, RegionStatus, Status};
 
 /// One dead node can trouble every lane, and the first few lines tell the story.
-const MAX_LINES: usize = 12;
+pub(super) const MAX_LINES: usize = 12;
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -38,6 +38,7 @@ impl fmt::Display for Status {
                 if self.groups.len() > MAX_LINES { "  and more; see `sennit group list`\n" } else { "" };
             writeln!(f, "{more}")?;
         }
+        self.erasure.iter().try_for_each(|erasure| writeln!(f, "{erasure}\n"))?;
         write!(f, "{}", if self.healthy { "healthy" } else { "not healthy" })?;
         for lines in [&self.problems, &self.warnings] {
             lines.iter().take(MAX_LINES).try_for_each(|line| write!(f, "\n  {line}"))?;

@@ -1,6 +1,7 @@
 //! The state of a whole cluster, pieced together from its nodes' reports.
 
 mod display;
+mod erasure;
 mod growth;
 mod holdup;
 mod lag;
@@ -15,6 +16,8 @@ use futures::future::join_all;
 use sennit_wire::{Cluster, NodeInfo, Origin, Outage, Rejection, Report};
 use serde::Serialize;
 
+use self::display::MAX_LINES;
+pub use self::erasure::ErasureStatus;
 pub use self::holdup::{Holdup, Stage};
 pub use self::lag::Lag;
 use self::region::RegionReports;
@@ -78,6 +81,8 @@ pub struct Status {
     pub topics: Vec<TopicJson>,
     /// Each consumer group, as the region that it works in sees it.
     pub groups: Vec<GroupStatus>,
+    /// None if nothing has been erased, or if no region that knows of it answers.
+    pub erasure: Option<ErasureStatus>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -375,6 +380,7 @@ impl Status {
         status.problems.extend(rival_retirements(&regions));
         twins::describe(&living, &mut status);
         growth::describe(&living, &mut status);
+        status.erasure = erasure::describe(&living, &status);
         if living.iter().any(|region| region.knows_unlisted_region()) {
             status
                 .problems

@@ -69,7 +69,7 @@ impl<'a> RegionReports<'a> {
         Some(&self.epoch_lanes_head()?.settings)
     }
 
-    fn epoch_lanes_head(&self) -> Option<&'a Report> {
+    pub fn epoch_lanes_head(&self) -> Option<&'a Report> {
         let lane = self.layout.epoch_lane();
         let head = *self.route(lane)?.replicas.first()?;
         self.replica(head, lane).filter(|replica| replica.head && replica.waiting.is_none())?;
@@ -119,7 +119,7 @@ impl<'a> RegionReports<'a> {
         routes.is_none_or(|routes| routes.nodes.iter().any(|listed| listed.id == node))
     }
 
-    fn node_name(&self, node: NodeId) -> String {
+    pub fn node_name(&self, node: NodeId) -> String {
         self.known_name(node).unwrap_or_else(|| format!("node-{node}"))
     }
 

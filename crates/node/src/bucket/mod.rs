@@ -73,6 +73,10 @@ impl Bucket for RegionBucket {
     fn identify(&self, path: &str) -> io::Result<Option<FileIdentity>> {
         self.opened()?.identify(path)
     }
+
+    fn keeps_versions(&self, path: &str) -> io::Result<bool> {
+        self.opened()?.keeps_versions(path)
+    }
 }
 
 #[cfg(test)]

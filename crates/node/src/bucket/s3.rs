@@ -201,6 +201,12 @@ impl Bucket for S3Bucket {
         Ok(names)
     }
 
+    /// S3 names an object's version only in a bucket that has had versioning, which Object Lock needs too.
+    fn keeps_versions(&self, path: &str) -> io::Result<bool> {
+        let object = self.wait(async |store| store.head(&path.into()).await)?;
+        Ok(object.version.is_some_and(|it| !it.is_empty()))
+    }
+
     fn folders(&self) -> io::Result<Vec<String>> {
         // The library gives a listing's 404 no kind of its own.
         let listed = self.wait(async |store| store.list_with_delimiter(None).await).map_err(|error| {
@@ -300,6 +306,12 @@ mod tests {
         bucket_on("", status).put("a", Bytes::new()).unwrap();
         let error = bucket_on("&region=us-east-2", status).put("a", Bytes::new()).unwrap_err();
         assert!(error.to_string().contains("region"), "{error}");
+    }
+
+    #[test]
+    fn a_bucket_that_names_an_objects_version_keeps_versions() {
+        assert!(bucket_on("", |_| "200 OK\r\nx-amz-version-id: null").keeps_versions("a").unwrap());
+        assert!(!bucket_on("", |_| "200 OK").keeps_versions("a").unwrap());
     }
 
     /// BUG-3344.

@@ -106,6 +106,13 @@ impl Permissions<'_> {
                 };
                 (granted.is_empty() || !shards.all(may_trim)).then(|| refused(id))
             }
+            Request::Erase { id, erasure } => {
+                let granted = &self.0.grants.erase;
+                let may_erase = !granted.is_empty()
+                    && erasure.topics.keys().all(|topic| granted.contains_topic(*topic))
+                    && erasure.shards.keys().all(|shard| granted.contains(*shard));
+                (!may_erase).then(|| refused(id))
+            }
             // Like status, the names of topics are for any token.
             Request::Topics { .. } => None,
         }
@@ -120,7 +127,7 @@ impl Permissions<'_> {
     /// to it can already move the group's places, or delete the group. And the next member to join lengthens it again.
     fn may_create(&self, topic: &NewTopic) -> bool {
         let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
-        let Grants { append, read, trim, admin } = &self.0.grants;
+        let Grants { append, read, trim, admin, .. } = &self.0.grants;
         // Naming a topic holds back its trims, so it takes all that a member needs.
         let may_read_log = TopicId::of(&topic.name).is_ok_and(|log| read.contains_topic(log));
         let may_read = topic.group_topics.iter().all(|it| may_read_log && read.contains_topic(*it));

@@ -161,7 +161,7 @@ const NODES: Fingerprint = [1; 32];
 /// What a client may do that shows a node's certificate instead of a token.
 pub fn of_nodes() -> Authorization {
     let topic: ShardRanges = KAFKA_GROUPS_TOPIC.parse().expect("the name is valid");
-    let grants = Grants { append: topic.clone(), read: topic.clone(), trim: topic, admin: false };
+    let grants = Grants { append: topic.clone(), read: topic.clone(), trim: topic, ..Grants::default() };
     Authorization { fingerprint: NODES, grants, meter: Meter::default() }
 }
 
@@ -233,7 +233,7 @@ impl Tokens {
             let fingerprint = if token == Some(NODE_MARKER) { MARKED_NODES } else { Fingerprint::default() };
             return Some(Authorization {
                 fingerprint,
-                grants: Grants::everything(),
+                grants: Grants { erase: ShardRanges::all(), ..Grants::everything() },
                 meter: Meter::default(),
             });
         }

@@ -19,8 +19,10 @@ async fn save_payments(admin: &Client) -> Topic {
 async fn a_trim_behind_a_snapshot_fails_and_names_a_group_that_its_token_may_not_read() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let both = || "payments,_snapshot.ledger".parse().unwrap();
-    let careful = fixture
-        .add_token_with("careful", Grants { append: both(), read: both(), trim: both(), admin: false });
+    let careful = fixture.add_token_with(
+        "careful",
+        Grants { append: both(), read: both(), trim: both(), ..Grants::default() },
+    );
     let fixture = fixture.started();
     let admin = fixture.client("east", &fixture.admin).await;
     let payments = save_payments(&admin).await;
@@ -81,8 +83,10 @@ async fn a_token_that_may_not_read_a_topic_cannot_give_it_a_group() {
 async fn a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let both = || "payments,_snapshot.ledger".parse().unwrap();
-    let careful = fixture
-        .add_token_with("careful", Grants { append: both(), read: both(), trim: both(), admin: false });
+    let careful = fixture.add_token_with(
+        "careful",
+        Grants { append: both(), read: both(), trim: both(), ..Grants::default() },
+    );
     let fixture = fixture.started();
     let admin = fixture.client("east", &fixture.admin).await;
     let (payments, letters) = (save_payments(&admin).await, admin.create_topic("letters", 1).await.unwrap());

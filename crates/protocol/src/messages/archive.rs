@@ -5,6 +5,8 @@ use sennit_wire::{Epoch, EpochVector, Index, Lane, Stream, TimestampLeads, Wire}
 
 #[derive(Clone, Debug, Wire)]
 pub enum ArchiveMessage {
+    /// From the epoch lane's head, to a node whose inventory names another.
+    Purge(Box<sennit_storage::Purge>),
     Upload(Box<UploadRequest>),
     Progress {
         stream: Stream,

@@ -1,8 +1,8 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
 use sennit_wire::{
-    Epoch, EpochVector, Generation, Lane, Origin, Position, Shard, Splits, Stamp, TopicId, TopicRetention,
-    Wire,
+    Epoch, EpochVector, Erasure, Generation, Lane, Origin, Position, Shard, Splits, Stamp, TopicId,
+    TopicRetention, Wire,
 };
 
 use super::atomic::AtomicMessages;
@@ -95,6 +95,23 @@ pub enum HeadMessage {
     HandoverQuery(HandoverQuery),
     /// The answer.
     Handover(Box<HandoverPage>),
+    /// From the epoch lane.
+    Hide(Box<HideRequest>),
+    /// The answer, once that is committed, in this epoch at the latest.
+    Hidden {
+        lane: Lane,
+        id: u64,
+        epoch: Epoch,
+    },
+}
+
+/// Asks a lane to hide erased entries from its readers.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct HideRequest {
+    pub id: u64,
+    pub erasure: Erasure,
+    /// How many shards each of its topics has.
+    pub counts: Vec<(TopicId, u32)>,
 }
 
 /// A lane's committed totals of one stream, for some shards from `from` on.

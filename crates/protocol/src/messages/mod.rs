@@ -33,7 +33,7 @@ pub use self::detour::{Detour, DetourMessage};
 pub use self::handover::{HandoverPage, HandoverQuery};
 pub(crate) use self::handover::{HandoverPlace, HandoverRows};
 pub use self::head::HeadMessage;
-pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, LaneTopics, TotalsPage};
+pub(crate) use self::head::{ClockUpdate, CopySpan, HideRequest, LaneProgress, LaneTopics, TotalsPage};
 pub use self::history::HistoryMessage;
 pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES};
@@ -221,6 +221,7 @@ impl Message {
             }
             Message::Replica(..) | Message::Head(..) | Message::Lanes(_) => Channel::Data,
             Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
+            Message::Archive(ArchiveMessage::Purge(_)) => Channel::Bulk,
             Message::Detour(detour) => detour.body.channel(),
             Message::Shipping(message) => message.channel(),
             Message::ShippingBatch(batch) => batch.channel(),

@@ -15,7 +15,7 @@ use sennit_wire::{
 };
 
 use crate::context::NodeContext;
-use crate::state::{LaneState, SplitEntry};
+use crate::state::{ErasureEntry, LaneState, SplitEntry};
 
 /// Bounds the work that one pull causes. The next goes on from there.
 const MAX_GAP_RECORDS: usize = 16;
@@ -110,7 +110,9 @@ impl GapFiller {
         let is_epoch_lane = loss.stream.lane == ctx.setup.layout.epoch_lane();
         let splits = state.splits.iter().filter(|it| is_epoch_lane && it.origin == loss.stream.origin);
         let splits = splits.map(|split| SplitEntry(split).to_entry());
-        let mut catalogue = Some(definitions.chain(state.name_owners.entries()).chain(splits));
+        let erasures = ErasureEntry::all_of(&state.erasures.ordered());
+        let mut catalogue =
+            Some(definitions.chain(state.name_owners.entries()).chain(splits).chain(erasures));
         let gap_record = |first: Index| {
             let (last, mut marks) =
                 (loss.last.min(first + MAX_BUNDLED_RECORDS as u64 - 1), ChunksBuilder::default());

@@ -10,13 +10,15 @@ use sennit_wire::{
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
+use crate::keep::erasure::Eraser;
 use crate::keep::history::doubtful_end;
 use crate::keep::retention::{Retention, cutoffs_of, expired_of, missed_of};
 use crate::lane::clocks::lane_clocks;
 use crate::lane::log::has_uncommitted_trim;
 use crate::lane::replica::Replica;
 use crate::messages::{
-    Channel, ConnectionId, ControlMessage, HeadMessage, Input, LinkEvent, Message, Now, Output,
+    ArchiveMessage, Channel, ConnectionId, ControlMessage, HeadMessage, Input, LinkEvent, Message, Now,
+    Output,
 };
 use crate::serve::totals::Counter;
 use crate::ship::ShippingInputs;
@@ -159,7 +161,13 @@ impl Server {
                 }
             }
             Message::History(message) => self.history.handle(ctx, from, message),
-            Message::Archive(message) => self.archiver.handle(ctx, &self.replicas, from, message),
+            Message::Archive(ArchiveMessage::Purge(purge)) => Eraser::handle_purge(ctx, *purge),
+            Message::Archive(message) => {
+                if let ArchiveMessage::Backup { id, point, .. } = &message {
+                    self.eraser.handle_backup(ctx, epoch_lane(ctx, &self.replicas), *id, (**point).clone());
+                }
+                self.archiver.handle(ctx, &self.replicas, from, message)
+            }
             Message::Settings(message) => {
                 self.settings.handle(ctx, led_epoch_lane(ctx, &self.replicas), from, message)
             }
@@ -182,6 +190,8 @@ impl Server {
             }
             HeadMessage::Totals(page) => self.counter.handle_page(ctx, lane, *page),
             HeadMessage::Usage(from, usage) => self.retention.handle_usage(ctx, replica, from, *usage),
+            HeadMessage::Hide(request) => Eraser::handle_hide(ctx, replica, &request),
+            HeadMessage::Hidden { lane, id, epoch } => self.eraser.handle_hidden(replica, lane, id, epoch),
             HeadMessage::Horizons(horizons) => self.retention.handle_horizons(ctx, replica, *horizons),
             message => {
                 if let Some((head, log)) = replica.head() {
@@ -239,6 +249,7 @@ impl Server {
             | Request::DeleteTopic { .. }
             | Request::ResizeTopic { .. }
             | Request::LoosenKeys { .. }
+            | Request::Erase { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: ctx.setup.layout.epoch_lane() })
@@ -358,6 +369,10 @@ impl Server {
             | Request::MarkBucket { .. } => {
                 let lane = epoch_lane_mut(ctx, &mut self.replicas);
                 self.region.handle_request(ctx, lane, from, principal, request)
+            }
+            Request::Erase { id, erasure } => {
+                let lane = epoch_lane_mut(ctx, &mut self.replicas);
+                self.eraser.handle_order(ctx, lane, from, id, *erasure)
             }
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.setup.layout.epoch_lane();

@@ -27,6 +27,7 @@ use crate::context::{
 use crate::control::Controller;
 use crate::flow::{Interval, Scheduler};
 use crate::keep::archive::Archiver;
+use crate::keep::erasure::Eraser;
 use crate::keep::history::HistoryKeeper;
 use crate::keep::retention::Retention;
 use crate::lane::log::Log;
@@ -39,7 +40,7 @@ use crate::serve::reads::ReadService;
 use crate::serve::subscriptions::Subscriptions;
 use crate::serve::totals::Counter;
 use crate::ship::{Handovers, MirrorSenders, Mirrors};
-use crate::state::{ClusterMap, Comparison, HardState, Member};
+use crate::state::{ClusterMap, Comparison, HardState, LaneState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;
 
 /// One node's whole protocol.
@@ -55,6 +56,7 @@ pub struct Server {
     agenda: Agenda,
     region: Region,
     retention: Retention,
+    eraser: Eraser,
     counter: Counter,
     mirrors: Mirrors,
     accepted_damage: AcceptedDamage,
@@ -188,6 +190,7 @@ impl Server {
             region: Region::default(),
             counter: Counter::default(),
             retention: Retention::default(),
+            eraser: Eraser::default(),
             // The addresses in this map are not followed, since the cluster file may be newer.
             followed: Arc::new(ClusterMap { nodes: ctx.map.nodes.clone(), ..ClusterMap::default() }),
             ctx,
@@ -381,7 +384,15 @@ impl Server {
     fn states(&self) -> Vec<(Lane, Rope)> {
         let logs =
             self.replicas.iter().map(Replica::log).filter(|log| self.ctx.tip(log.lane).position.index > 0);
-        logs.map(|log| (log.lane, log.state.to_versioned_rope(self.ctx.store.version()))).collect()
+        let (version, erasure) = (self.ctx.store.version(), &self.ctx.store.purge().erasure);
+        let encode = |state: &LaneState| match (!erasure.is_empty())
+            .then(|| state.agreements.without_erased(erasure))
+            .flatten()
+        {
+            Some(agreements) => LaneState { agreements, ..state.clone() }.to_versioned_rope(version),
+            None => state.to_versioned_rope(version),
+        };
+        logs.map(|log| (log.lane, encode(&log.state))).collect()
     }
 
     pub(crate) fn checkpoint(&mut self) {

@@ -158,6 +158,7 @@ impl Server {
             settings: ctx.store.settings().clone(),
             is_retention_suspended: epoch_lane(ctx, &self.replicas).log().state.retention.is_suspended(),
             is_joining: epoch_lane(ctx, &self.replicas).log().state.catalogue.is_joining(ctx),
+            erasure: self.eraser.report(ctx, epoch_lane(ctx, &self.replicas)),
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {

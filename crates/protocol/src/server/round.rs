@@ -204,6 +204,7 @@ impl Server {
         self.counter.tick(ctx, &mut self.replicas);
         self.retention.tick(ctx, &mut self.replicas, &mut self.region);
         self.archiver.tick(ctx, &mut self.replicas);
+        self.eraser.tick(ctx, &mut self.replicas);
         self.history.tick(ctx, &self.replicas);
         self.mirrors.tick(ctx, &self.replicas, self.history.repairs());
         let leader = self.controller.leader(ctx);

@@ -15,6 +15,23 @@ pub(crate) struct Inventory {
     /// O11: the pause that it has been keeping since before it took this inventory, or zero.
     pub eviction_pause: u64,
     pub settings_revision: u64,
+    pub purge: PurgeProgress,
+}
+
+/// How far a node has got with its region's [purge](sennit_storage::Purge).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct PurgeProgress {
+    /// The one that it has been given.
+    pub version: u64,
+    pub is_disk_purged: bool,
+    /// What each lane that it is an up-to-date member of has committed.
+    pub buckets: BTreeMap<Lane, Option<super::PurgedBucket>>,
+}
+
+impl PurgeProgress {
+    pub fn has_purged(&self, version: u64) -> bool {
+        self.version == version && self.is_disk_purged
+    }
 }
 
 /// O8: which lanes' logs account for a bucket.

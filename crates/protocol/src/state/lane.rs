@@ -15,6 +15,7 @@ use super::agreements::{AgreementBatch, AgreementLog};
 use super::catalogue::{Catalogue, CatalogueChange, RaisedTopic, ShardCount, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterFence, WriterName};
 use super::entry_times::EntryTimes;
+use super::erasures::{ErasureChange, Erasures};
 use super::generation_history::GenerationHistory;
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable, Overrule};
 use super::name_owners::{NameClaim, NameOwners};
@@ -101,6 +102,9 @@ pub(crate) struct LaneState {
     pub shared: SharedEntries,
     #[wire(since = 8)]
     pub reclaims: Reclaims,
+    /// Only the epoch lane's has any.
+    #[wire(since = 8)]
+    pub erasures: Erasures,
     /// None unless an overrule has cost the lane an atomic entry, or its decision, that another lane may have.
     #[wire(since = 8)]
     pub lost_copies: Option<LostCopies>,
@@ -176,6 +180,8 @@ pub(crate) enum Change {
     /// Of this origin's stream, as far as that is in the bucket.
     #[wire(tag = 86, since = 8)]
     TimestampLeads(Origin, TimestampLeads),
+    #[wire(tag = 87, since = 8)]
+    Erasure(Box<ErasureChange>),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -297,10 +303,14 @@ impl LaneState {
         Ok(())
     }
 
-    /// In the epoch lane: for how many regions it has logged its topics, and its names' owners, if it has any.
+    /// In the epoch lane: for how many regions it has logged its topics, its erasures and its names' owners, if it has any.
     pub fn logged_for(&self) -> impl Iterator<Item = u8> + use<> {
         let topics = (!self.catalogue.topics.is_empty()).then_some(self.catalogue.logged_for);
-        topics.into_iter().chain((!self.name_owners.is_blank()).then_some(self.name_owners.logged_for))
+        let erasures = (self.erasures.digest != 0).then_some(self.erasures.logged_for);
+        topics
+            .into_iter()
+            .chain(erasures)
+            .chain((!self.name_owners.is_blank()).then_some(self.name_owners.logged_for))
     }
 
     pub fn apply(&mut self, change: Change, tuning: &Tuning) {
@@ -338,11 +348,13 @@ impl LaneState {
                 self.retention.apply(*change);
             }
             Change::Reclaim(change) => self.reclaims.apply(*change, &self.retention),
+            Change::Erasure(change) => self.erasures.apply(*change),
             Change::Settings(settings) => {
                 // What the old age let go of and no lane has trimmed, such as a topic that was kept for longer, stays.
                 if settings.retain_age_ms != self.settings.retain_age_ms {
                     self.retention.ages.expired = Horizon::default();
                 }
+                self.erasures.follow_bucket(self.settings.bucket.as_ref(), settings.bucket.as_ref());
                 self.settings = *settings;
             }
             Change::RivalTopic(_) | Change::OutlineSum(_) | Change::Summary(_) => {}

@@ -33,6 +33,10 @@ pub(crate) fn tracks_topics_in_bucket(format: u32) -> bool {
     format >= 8
 }
 
+pub(crate) fn stores_erasures(format: u32) -> bool {
+    format >= 8
+}
+
 /// A row's last field, which format `SINCE` added. A closed row has no label, but ends early if it lacks the field.
 /// Its table must be newer than [`ROW_FORMAT`], so that only closed rows are of that format.
 #[derive(Clone, Debug, Default)]

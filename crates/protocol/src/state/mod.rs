@@ -15,6 +15,7 @@ mod catalogue;
 mod cluster_map;
 mod dedup;
 mod entry_times;
+mod erasures;
 mod generation_history;
 mod hard_state;
 mod inventory;
@@ -49,11 +50,12 @@ pub(crate) use self::cluster_map::{
 };
 pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterFence, WriterName};
 pub(crate) use self::entry_times::EntryTimes;
+pub(crate) use self::erasures::{ErasureChange, ErasureEntry, Erasures, PurgedBucket};
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
 pub(crate) use self::hard_state::{
     Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots, RelativeRoom,
 };
-pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
+pub(crate) use self::inventory::{Holding, Inventory, PurgeProgress, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, Overrule, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameEntry, NameOwners};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit_storage::RangeSet;
 use sennit_wire::{Cutoffs, Epoch, Origin, Shard, Stamp, TopicId, Wire};
 
-use super::{RetentionChange, RetentionState};
+use super::{PurgedBucket, RetentionChange, RetentionState};
 
 /// More ranges of epochs than this become one.
 const MAX_RANGES: usize = 64;
@@ -19,6 +19,7 @@ pub(crate) struct Reclaims {
     pub unexamined: BTreeMap<Origin, Unexamined>,
     /// Committed rewrites have all that lives in these, and they have yet to be deleted.
     pub superseded: ObjectNames,
+    pub purged: Option<PurgedBucket>,
 }
 
 /// The epochs in which entries have died since their objects were last examined.
@@ -43,6 +44,8 @@ pub(crate) enum ReclaimChange {
     Superseded(ObjectNames),
     #[wire(tag = 4)]
     Deleted(ObjectNames),
+    #[wire(tag = 5)]
+    Purged(PurgedBucket),
 }
 
 impl Reclaims {
@@ -62,7 +65,9 @@ impl Reclaims {
             }
             ReclaimChange::Repaired(origin, through) => {
                 self.unexamined.entry(origin).and_modify(|it| add(&mut it.later, Epoch(0), through));
+                self.purged = None;
             }
+            ReclaimChange::Purged(purged) => self.purged = Some(purged),
             ReclaimChange::Superseded(mut names) => self.superseded.append(&mut names),
             ReclaimChange::Deleted(names) => self.superseded.retain(|it| !names.contains(it)),
         }

@@ -43,6 +43,11 @@ pub trait Bucket: Send + Sync {
     fn identify(&self, _path: &str) -> io::Result<Option<FileIdentity>> {
         Ok(None)
     }
+
+    /// Whether it keeps an object that is deleted, as an old version. `path` must exist.
+    fn keeps_versions(&self, _path: &str) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// What a file system knows of a file, and `cp` and `rsync` cannot preserve.

@@ -232,6 +232,11 @@ impl Metered<'_> {
 }
 
 impl Bucket for Metered<'_> {
+    fn keeps_versions(&self, path: &str) -> io::Result<bool> {
+        self.requests().get += 1;
+        self.bucket.keeps_versions(path)
+    }
+
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.requests().put += 1;
         let length = bytes.len() as u64;

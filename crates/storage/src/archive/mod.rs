@@ -52,7 +52,7 @@ pub use self::job::{BucketDone, BucketJob, BucketQueue};
 pub use self::marker::{Marker, claim};
 pub(crate) use self::reader::Unreadable;
 pub use self::reader::{ArchiveReader, Lost, Unlisted, Verified};
-pub use self::rewrite::{Examination, Examined, Rewritten};
+pub use self::rewrite::{Erasing, Examination, Examined, Rewritten};
 pub use self::standing::{Expectation, Standing, Swept};
 pub use self::sweep::Sweep;
 pub use self::writer::{

@@ -7,11 +7,14 @@
 //! The run's objects are *superseded*. They are named before the replacement is committed, and no object that exists by then can
 //! be committed after it. So a deletion that comes late takes nothing that is needed. See journal/691.
 
+mod erase;
+
 use std::io;
 use std::sync::Arc;
 
 use sennit_wire::{Epoch, Index, Record, Seek, Stamp, rebundle, split_at_closing};
 
+pub use self::erase::Erasing;
 use super::blocks::ShardPart;
 use super::pages::OpenObject;
 use super::reader::Holder;
@@ -40,6 +43,8 @@ pub struct Examination {
     pub max_span_ms: u64,
     /// Random.
     pub id: u64,
+    /// If it is for an erasure: the last record to look at, in place of `last_epoch`.
+    pub erases_through: Option<Index>,
 }
 
 #[derive(Debug)]
@@ -49,6 +54,7 @@ pub struct Examined {
     pub through: Epoch,
     pub objects: u32,
     pub rewritten: Option<Rewritten>,
+    pub erasing: Erasing,
 }
 
 #[derive(Debug)]
@@ -96,12 +102,13 @@ impl Examination {
         // What it reads is of no use to readers.
         let reader = &reader.with_own_cache();
         let mut examiner = Examiner { reader, bucket, rules: &self.rules, trimmed, read_bytes: 0 };
-        let mut examined = Examined { next: self.seek.from, through: Epoch(0), objects: 0, rewritten: None };
+        let (next, erasing) = (self.seek.from, Erasing::default());
+        let mut examined = Examined { next, through: Epoch(0), objects: 0, rewritten: None, erasing };
+        if let Some(last) = self.erases_through {
+            return examiner.erase(&self, last, examined);
+        }
         let mut run = None::<Run>;
-        while examined.objects < MAX_OBJECTS
-            && examiner.read_bytes < MAX_READ_BYTES
-            && run.as_ref().is_none_or(|run| run.kept_bytes < MAX_KEPT_BYTES)
-        {
+        while examiner.may_go_on(&examined, &run) {
             let seek = if examined.objects == 0 {
                 self.seek
             } else {
@@ -124,7 +131,7 @@ impl Examination {
                 Some(_) => break,
             }
             if let Some(run) = &mut run {
-                examiner.extend(run, open)?;
+                examiner.extend(run, open, object.last())?;
             }
             examined.next = records.end() + 1;
             if is_whole {
@@ -140,6 +147,12 @@ impl Examination {
 }
 
 impl Examiner<'_> {
+    fn may_go_on(&self, examined: &Examined, run: &Option<Run>) -> bool {
+        examined.objects < MAX_OBJECTS
+            && self.read_bytes < MAX_READ_BYTES
+            && run.as_ref().is_none_or(|run| run.kept_bytes < MAX_KEPT_BYTES)
+    }
+
     fn weigh(&mut self, open: OpenObject) -> io::Result<Weight> {
         let (mut weight, stream) = (Weight::default(), self.reader.stream);
         let mut add = |parts: &[ShardPart]| {
@@ -187,10 +200,11 @@ impl Examiner<'_> {
         Ok(Some(Run { first, began_ms, earlier, rows: Vec::new(), kept_bytes: 0, last, newest: None }))
     }
 
-    fn extend(&mut self, run: &mut Run, open: OpenObject) -> io::Result<()> {
+    /// Adds the object's blocks, up to the one that has the record `until`.
+    fn extend(&mut self, run: &mut Run, open: OpenObject, until: Index) -> io::Result<()> {
         let mut next = run.rows.last().map_or(run.first, |last| last.index() + 1);
         for (number, (end, _)) in open.directory.blocks.iter().enumerate() {
-            if end.position.index < next {
+            if end.position.index < next || until < next {
                 continue;
             }
             let block = open.whole_block(number)?;
@@ -202,7 +216,7 @@ impl Examiner<'_> {
                     "O18: an object of {:?} lacks record {next}",
                     self.reader.stream
                 );
-                let row = without_changes(self.rules.apply(&row).unwrap_or(row));
+                let row = self.rules.apply(&row).unwrap_or(row).without_changes();
                 (next, run.kept_bytes) = (row.index() + 1, run.kept_bytes + row.bytes().len() as u64);
                 run.rows.push(row);
             }
@@ -257,14 +271,6 @@ fn roots_to_keep(earlier: &[Object], last: Index) -> usize {
     let is_outweighed =
         |place: &usize| earlier[*place].last() - start(*place) <= last - earlier[*place].last();
     (0..earlier.len()).find(is_outweighed).unwrap_or(earlier.len())
-}
-
-/// A record's changes can hold an atomic entry's bytes. Like a bundle, a record that has been uploaded needs none.
-fn without_changes(row: Record) -> Record {
-    if row.is_bundle() || row.changes().is_empty() {
-        return row;
-    }
-    Record::assemble(row.header().clone(), &[], &Vec::from_iter(row.chunks().map(|it| it.parts())))
 }
 
 fn size_of_rows(rows: &[Record]) -> u64 {

@@ -70,7 +70,9 @@ impl Sweep {
             let (path, (reader, trimmed)) =
                 (format!("{}/{name}", folder.of_stream(stream)), &readers[&stream]);
             // O3: it stays if the bucket has lost its rewrite, or if a repair has made the tree name it again.
-            if let Some(last) = records_named(&name).map(|it| *it.end()).filter(|last| last > trimmed) {
+            // An upload that no archive took may end beyond the archive.
+            let last = records_named(&name).map(|it| reader.archive.index().min(*it.end()));
+            if let Some(last) = last.filter(|last| last > trimmed) {
                 let holder = reader.holder_of(bucket, last)?.map(|it| folder.path_of(stream, &it));
                 match holder {
                     Some(holder) if holder == path => continue,

@@ -45,7 +45,9 @@ pub fn upload(
     let (records, mut output) = ([&earlier[..], closing].concat(), PackOutput::default());
     let last = records.last().expect("an object has a record").header();
 
-    let (blocks, layouts) = reader.format.write(&records, &mut output);
+    // An erasure goes by the shards that a directory lists, so an object must have no other entry's bytes.
+    let rows = Vec::from_iter(records.iter().cloned().map(Record::without_changes));
+    let (blocks, layouts) = reader.format.write(&rows, &mut output);
     let (archive, own) = (&*reader.archive, NewestEntries::of(&records));
     let mut added = own.clone();
     added.0.retain(|shard, stamp| archive.newest.0.get(shard).is_none_or(|before| before < stamp));

@@ -291,7 +291,9 @@ impl Disk for MemoryDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.for_changing()?.remove(name);
+        let mut image = self.for_changing()?;
+        image.spare.take_if(|_| name == crate::format::names::SPARE);
+        image.remove(name);
         Ok(())
     }
 

@@ -61,6 +61,9 @@ pub enum BackgroundJob {
     /// Writes at this offset of the segment's file of states.
     WriteStatePart(SegmentId, u64, Rope),
     DeleteStates(SegmentId),
+    DeleteSpare,
+    /// Makes sure that no file up to this number is left, even after a power cut.
+    ListOldFiles(u64),
 }
 
 pub enum BackgroundOutcome {
@@ -69,6 +72,8 @@ pub enum BackgroundOutcome {
     Postponed,
     Several(Vec<BackgroundOutcome>),
     Ballasted,
+    SpareDeleted,
+    NoOldFiles(u64),
     /// With the size of its file.
     AttachmentWritten(AttachmentId, u64),
     /// With its size, unless the disk had no room.
@@ -210,6 +215,22 @@ impl BackgroundJob {
                 disk.remove(&id.states_name())
                     .map_err(|error| Failure::new("deleting old states", &error))?;
                 BackgroundOutcome::Nothing
+            }
+            Self::DeleteSpare => {
+                let deleted = disk.remove(names::SPARE).and_then(|()| disk.sync_folder());
+                deleted.map_err(|error| Failure::new("deleting the spare file", &error))?;
+                BackgroundOutcome::SpareDeleted
+            }
+            Self::ListOldFiles(last) => {
+                disk.sync_folder().map_err(|error| Failure::new("syncing the data folder", &error))?;
+                let is_old = |name: &str| {
+                    let suffixes = [names::LOG_SUFFIX, names::PACK_SUFFIX, names::STATES_SUFFIX];
+                    suffixes.iter().filter_map(|it| SegmentId::parse(name, it)).any(|id| id.number <= last)
+                };
+                match disk.list().is_ok_and(|files| !files.iter().any(|(name, _)| is_old(name))) {
+                    true => BackgroundOutcome::NoOldFiles(last),
+                    false => BackgroundOutcome::Postponed,
+                }
             }
             Self::DeleteAttachments(ids) => {
                 let removed = ids.into_iter().try_for_each(|id| disk.remove(&id.file_name()));

@@ -245,7 +245,8 @@ impl CompactionWriter {
             let record = record.expanded();
             let swept = self.sweep.apply(&record);
             self.has_swept |= swept.is_some();
-            self.add(swept.unwrap_or(record), held);
+            let record = swept.unwrap_or(record);
+            self.add(if self.sweep.purge.version == 0 { record } else { record.without_changes() }, held);
             // They were read by their stored size.
             if bytes >= max_bytes {
                 break;

@@ -242,6 +242,13 @@ impl Store {
         self.submit(ticket, Purpose::Archiving, task)
     }
 
+    pub(super) fn has_bucket_job_before(&self, ticket: Ticket) -> bool {
+        self.archives
+            .running
+            .range(..ticket)
+            .any(|(_, it)| matches!(it, Purpose::Archiving | Purpose::Partial(..)))
+    }
+
     fn may_submit(&self) -> bool {
         self.options.has_bucket && self.archives.running.len() < MAX_JOBS
     }
@@ -312,12 +319,14 @@ impl Store {
     pub fn upload(&mut self, archive: Archive, id: u64, first: Index, records: Vec<Record>) -> Ticket {
         let reader =
             ArchiveReader { archive: Arc::new(archive), ..self.archive_reader(records[0].header().stream) };
+        let records = records.into_iter().map(|it| self.purged(it)).collect();
         self.submit_for_caller(Task::Upload { reader, id, first, records })
     }
 
     /// Uploads what another region has of some lost records, for the readers of the shards that it has not trimmed.
     pub fn upload_partial(&mut self, source: Origin, lost: RangeInclusive<Index>, records: Vec<Record>) {
         let (ticket, stream) = (self.new_ticket(), records[0].header().stream);
+        let records = records.into_iter().map(|it| self.purged(it).without_changes()).collect();
         let task = Task::UploadPartial(self.archive_reader(stream), lost.clone(), records);
         self.submit(ticket, Purpose::Partial(stream, source, lost), task);
     }

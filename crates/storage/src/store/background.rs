@@ -66,6 +66,7 @@ impl Store {
         let background_job = self
             .plan_deletion()
             .or_else(|| self.plan_state_files())
+            .or_else(|| self.plan_purge_start())
             .or_else(|| self.plan_installs())
             .or_else(|| self.plan_rescan())
             .or_else(|| self.plan_mending())
@@ -74,7 +75,9 @@ impl Store {
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
         let background_job =
             background_job.or_else(|| self.plan_read_back()).or_else(|| self.plan_compaction());
-        let background_job = background_job.or_else(|| self.plan_retry()).or_else(|| self.plan_scrub())?;
+        let background_job = background_job.or_else(|| self.plan_retry());
+        let background_job =
+            background_job.or_else(|| self.plan_purge_end()).or_else(|| self.plan_scrub())?;
         self.background.in_flight = true;
         Some(JobKind::Background(background_job, std::mem::take(&mut self.background.filed)))
     }
@@ -144,6 +147,8 @@ impl Store {
                 self.handle_state_part(id, bytes);
                 self.handle_install_part(id, bytes);
             }
+            BackgroundOutcome::SpareDeleted => self.handle_spare_deleted(),
+            BackgroundOutcome::NoOldFiles(last) => self.handle_no_old_files(last),
             BackgroundOutcome::Ballasted => self.space_tracker.has_ballast = true,
             BackgroundOutcome::Indexed { number, extents, index_bytes } => {
                 let segment = self.catalog.segment(number);

@@ -27,7 +27,8 @@ const ROOMY_SEGMENTS: u64 = 32;
 #[derive(Debug)]
 pub struct Checkpoints {
     salts: Rng,
-    newest: u64,
+    /// The number of the newest segment or pack, which may have no file yet.
+    pub newest: u64,
     /// The newest segment whose checkpoint is durable. It and all after it must be kept.
     pub durable: u64,
     /// The newest whose checkpoint is synced, whether or not its file of states is.
@@ -96,7 +97,7 @@ impl Store {
         let is_due = self.options.is_compaction_due(self.checkpoints.opened_ms, self.wall_ms)
             && (self.checkpoints.follows_bulk || self.is_bulky());
         // The new label is a second record of the version, in case the first is damaged.
-        let is_due = is_due || self.checkpoints.version < self.version;
+        let is_due = is_due || self.checkpoints.version < self.version || self.purger.is_old(open);
         let is_settled = open == self.checkpoints.durable && !self.installs.is_any_prepared();
         self.state_files.is_refused() || (is_settled && (full || old || is_due))
     }
@@ -186,6 +187,7 @@ impl Store {
         if self.settings.revision > 0 {
             self.writer.put_meta(&MetaRecord::Settings(self.settings.clone()));
         }
+        self.log_purge();
         if let Some(note) = &self.hard_state {
             self.writer.put_meta(&MetaRecord::HardState(note.clone()));
         }

@@ -142,7 +142,7 @@ impl Store {
     fn pays(&self, segment: &Segment) -> bool {
         let frees =
             |fraction: u64| segment.packed_bytes() <= segment.disk_bytes() - segment.disk_bytes() / fraction;
-        if segment.index_is_damaged {
+        if segment.index_is_damaged || self.purger.is_old(segment.id.number) {
             true
         } else if self.needs_room() {
             // The node takes no appends, so even a small gain is worth the writing.

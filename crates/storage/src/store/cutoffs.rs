@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use sennit_wire::{Cutoffs, Epoch, EpochVector, Lane, Record, Seek, Shard, ShardStamps, Stamp, Stream};
 
-use super::Store;
+use super::{Purge, Store};
 use crate::catalog::Segment;
 
 /// If more cutoffs than this move at once, as they do for a new member, any segment may have been cut.
@@ -29,6 +29,7 @@ pub struct DropRules {
     holds: BTreeMap<Stream, ShardStamps>,
     /// How far each shard's entries become blanks, where its cutoff leaves them.
     blanks: BTreeMap<Stream, ShardStamps>,
+    pub(crate) purge: Arc<Purge>,
     shipped: EpochVector,
     /// With a bucket: how far it has all the entries of each stream.
     uploaded: BTreeMap<Stream, Stamp>,
@@ -38,6 +39,11 @@ pub struct DropRules {
 impl DropRules {
     /// The record with tombstones for all that may go, unless nothing may.
     pub(crate) fn apply(&self, record: &Record) -> Option<Record> {
+        let cut = self.apply_cutoffs(record);
+        self.purge.apply(cut.as_ref().unwrap_or(record)).or(cut)
+    }
+
+    fn apply_cutoffs(&self, record: &Record) -> Option<Record> {
         let stream = record.header().stream;
         // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.
         let is_shipped = record.stream_state().clock <= Stamp::end_of(self.shipped[stream.origin]);
@@ -77,6 +83,19 @@ impl DropRules {
         });
         self.blanks = blanks.collect();
         self.cutoffs.values_mut().for_each(|it| Arc::make_mut(it).shards.retain(|shard, _| !select(shard)));
+        self
+    }
+
+    /// The rules for one lane that take only what is erased. An erased topic needs no blanks.
+    pub fn only_for_erasure(mut self, lane: Lane) -> Self {
+        self.cutoffs.retain(|stream, _| stream.lane == lane);
+        for cutoffs in self.cutoffs.values_mut() {
+            let mut shards = cutoffs.shards.clone();
+            shards.retain(|shard, _| {
+                shard.topic().is_some_and(|it| self.purge.erasure.topics.contains_key(&it))
+            });
+            *cutoffs = Arc::new(Cutoffs { shards, ..Cutoffs::default() });
+        }
         self
     }
 
@@ -191,6 +210,7 @@ impl Store {
             uploaded,
             holds: self.retention.holds.clone(),
             blanks: BTreeMap::new(),
+            purge: self.purger.purge.clone(),
             shipped: self.catalog.shipped,
             regions: self.retention.regions,
         }

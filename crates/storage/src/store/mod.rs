@@ -14,6 +14,7 @@ mod cutoffs;
 mod eviction;
 mod find;
 mod install;
+mod purge;
 mod read_back;
 mod release;
 mod retention;
@@ -39,6 +40,8 @@ use self::compaction::Compactor;
 pub use self::cutoffs::DropRules;
 use self::find::Reads;
 use self::install::Installs;
+pub use self::purge::Purge;
+use self::purge::Purger;
 use self::read_back::ReadBack;
 pub use self::release::HeldRange;
 use self::retention::Retention;
@@ -84,6 +87,7 @@ pub struct Store {
     attachments: Attachments,
     archives: ArchiveStore,
     compactor: Compactor,
+    purger: Purger,
     reads: Reads,
     retention: Retention,
     space_tracker: SpaceTracker,
@@ -131,6 +135,7 @@ impl Store {
             state_files: StateFiles::new(state_files),
             installs: Installs::default(),
             compactor: Compactor::default(),
+            purger: replay.purge.map(Purger::recovered).unwrap_or_default(),
             reads: Reads::default(),
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),
@@ -160,6 +165,7 @@ impl Store {
         if stream.origin != self.identity.origin || record.is_bundle() {
             return false;
         }
+        self.note_staged(&record);
         let log = self.catalog.stream(stream);
         let Some(fit) = log.tail.fit(log.tip.stream_state.position, &record) else { return false };
         if let Fit::New(_) = fit {
@@ -242,6 +248,7 @@ impl Store {
     }
 
     fn put_history(&mut self, record: Record) -> Placed {
+        let record = self.purged(record);
         let placed = self.writer.put_record(ItemKind::History, record);
         if placed.record.is_bundle() && self.version >= bundle_parity::SINCE {
             let parity = bundle_parity::of(placed.row.location, &placed.record);

@@ -311,7 +311,7 @@ impl Store {
         let (durable, fallback) = (self.checkpoints.durable, self.checkpoints.fallback);
         let is_damage_certain = self.totals.read_errors == 0;
         self.catalog.segments.values().filter(move |it| {
-            let is_cut = it.cut_ms.is_some() || it.surviving.is_some();
+            let is_cut = it.cut_ms.is_some() || it.surviving.is_some() || self.purger.is_old(it.id.number);
             let is_old =
                 || is_short || it.id.number < fallback || is_cut || self.catalog.has_trimmed_records(it);
             (it.id.is_pack || (it.id.number < durable && is_old()))
@@ -334,7 +334,9 @@ impl Store {
 
     /// A file never shrinks, so one that a burst has stretched would stay large for ever.
     fn is_reusable(&self, id: SegmentId, log_bytes: u64) -> bool {
-        !id.is_pack && log_bytes <= self.options.full_segment_bytes() / 4 * 5
+        !id.is_pack
+            && log_bytes <= self.options.full_segment_bytes() / 4 * 5
+            && self.purger.may_recycle(id.number)
     }
 
     /// Trims free a fast log's segments several at a time, and the disk keeps only one for reuse. So a few wait their turn.

@@ -11,6 +11,7 @@ mod full_disk;
 mod hostile;
 mod in_place;
 mod model;
+mod purge;
 mod reading;
 mod real_faults;
 mod release;

@@ -12,6 +12,8 @@
 //! retention    nothing is trimmed that some region has yet to admit
 //! kept         nothing is trimmed, called trimmed or lost that the settings say to keep
 //! cutoffs      what was trimmed or has expired is gone, and no disk lacks anything else
+//! deletions    no object is deleted that a restore would read
+//! marks        no file or object has an erased entry's bytes
 //! holdings     no copy is false, no needed one is deleted, and a settled cluster keeps no surplus
 //! starts       a read from a stamp, a time, the last entries or a joined bookmark gives exactly what it should
 //! flow         entries find their way round a cut, and cross soon after a heal
@@ -26,6 +28,7 @@ pub mod archives;
 mod commits;
 mod copies;
 pub mod cutoffs;
+pub mod deletions;
 mod durability;
 mod ends;
 mod entries;
@@ -34,6 +37,7 @@ pub mod flow;
 pub mod health;
 pub mod holdings;
 pub mod kept;
+mod marks;
 mod retention;
 mod splits;
 pub mod starts;

@@ -6,6 +6,7 @@
 //!
 //! See journal/548.
 
+mod erasures;
 mod model;
 mod survey;
 mod work;
@@ -47,10 +48,13 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut world = World::with_regions(regions, shape, random.u64(..));
     world.allow_unfired_faults();
     world.judges_bucket = true;
-    let (model, processes, tasks) = Default::default();
+    world.watch_deletions();
+    let (processes, tasks) = Default::default();
+    let model = Rc::new(RefCell::new(Model::new(seed % 3 == 2)));
     let mut this = Lifetime {
         random,
         damage: Rng::with_seed(!seed),
+        has_put_back_objects: false,
         growth: Growth::of(seed),
         world,
         model,
@@ -69,6 +73,7 @@ struct Lifetime<'a> {
     growth: Option<Growth>,
     /// For damage to the bucket.
     damage: Rng,
+    has_put_back_objects: bool,
     world: World,
     model: Rc<RefCell<Model>>,
     /// One for each region, while the work goes on.
@@ -158,6 +163,7 @@ impl Lifetime<'_> {
         self.world.harm_object(&path, self.damage.pick(&ObjectHarm::ALL));
         let faults = self.work_for_a_spell();
         self.world.put_back_objects();
+        self.has_put_back_objects = true;
         self.heal(faults);
         self.tally.add_evidence("objects harmed", 1);
     }
@@ -347,6 +353,10 @@ impl Lifetime<'_> {
         let billed = self.call(billing, async |task| bill(&task.session, Until::End).await);
         billed.unwrap_or_else(|error| panic!("O12: the group is unusable in region {billing}: {error}"));
         self.await_health();
+        if self.model.borrow().erases {
+            self.judge_erasures();
+            self.await_health();
+        }
         self.tell("every region is surveyed".into());
         let surveys = Vec::from_iter(regions.iter().map(|region| self.survey(*region)));
         self.judge_surveys(&surveys);
@@ -416,7 +426,7 @@ impl Lifetime<'_> {
             {
                 let stamp = self.model.borrow().entries.get(note).and_then(|it| it.stamp);
                 assert!(
-                    answer == stamp.is_some(),
+                    answer == stamp.is_some() || (!answer && writer.unowned.contains(note)),
                     "`was_committed` told {name} {answer} of {stamp:?} in region {region}"
                 );
                 self.tally.add_evidence("answers to named writers", 1);

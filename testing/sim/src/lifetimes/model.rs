@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit::{Bookmark, Context, Retain, Topic};
-use sennit_wire::{Origin, PerOrigin, Stamp, Time, TopicId};
+use sennit_wire::{MAX_ORIGINS, Origin, PerOrigin, Stamp, Time, TopicId};
 
 /// The data of an entry, which no other has.
 pub type Note = usize;
@@ -99,6 +99,8 @@ pub struct Name {
     pub context: Option<Context>,
     /// A change is under way, or its outcome is unknown.
     pub is_busy: bool,
+    /// A restore keeps an erasure even if that is beyond its cut.
+    pub may_be_erased: bool,
 }
 
 #[derive(Debug)]
@@ -116,6 +118,7 @@ pub struct Gone {
     pub perhaps: BTreeSet<Origin>,
     /// Some region's retention may have taken it, so a later region need not get it.
     pub has_expired: bool,
+    pub is_erased: bool,
 }
 
 #[derive(Debug)]
@@ -126,12 +129,16 @@ pub struct Trim {
     pub notes: Vec<Note>,
     /// The bookmark also passes what was already gone where it was taken.
     pub place: PerOrigin<Stamp>,
+    /// It then applies in every region, and perhaps even if it is beyond a cut.
+    pub is_erasure: bool,
 }
 
 #[derive(Default)]
 pub struct NamedWriter {
     /// By their numbers, from 1.
     pub notes: Vec<Note>,
+    /// Those that it appended though it was told that another region has the name. The owner is not told of them (BUG-4590).
+    pub unowned: BTreeSet<Note>,
     pub is_busy: bool,
 }
 
@@ -148,10 +155,25 @@ pub struct Model {
     pub offsets: BTreeMap<(Origin, TopicId, Note), u64>,
     /// What each offset of a topic's name has stood for, in any region and at any time.
     pub named_by_offset: BTreeMap<(String, u64), Stamp>,
+    pub erases: bool,
+    /// Each with a marker from after its erasure.
+    pub erased_topics: Vec<(TopicId, Stamp)>,
     notes: Note,
 }
 
 impl Model {
+    pub fn new(erases: bool) -> Self {
+        Self { erases, ..Self::default() }
+    }
+
+    /// The entries that are sure to have been erased in all of their topics.
+    pub fn erased_notes(&self) -> Vec<Note> {
+        let is_erased = |(topic, gone): (&TopicId, &Gone)| {
+            gone.is_erased || self.erased_topics.iter().any(|it| it.0 == *topic)
+        };
+        self.entries.iter().filter(|(_, it)| it.topics.iter().all(is_erased)).map(|(note, _)| *note).collect()
+    }
+
     pub fn name(&mut self, name: &'static str) -> &mut Name {
         self.names.entry(name).or_default()
     }
@@ -183,17 +205,23 @@ impl Model {
         self.retain_ages
             .values_mut()
             .for_each(|ages| ages.changes.retain_mut(|(markers, _)| markers.cut(&keeps)));
-        self.trims.retain_mut(|trim| trim.markers.cut(&keeps));
+        self.trims.retain_mut(|trim| trim.markers.cut(&keeps) || trim.is_erasure);
+        self.erased_topics.retain(|(_, marker)| keeps(*marker));
     }
 
     /// To be called once no cut can undo them.
     pub fn apply_trims(&mut self) {
-        for Trim { markers, topic, notes, place } in self.trims.drain(..) {
+        for Trim { markers, topic, notes, place, is_erasure } in self.trims.drain(..) {
             for (note, Written { stamp, topics, .. }) in &mut self.entries {
                 let is_passed = stamp.is_some_and(|stamp| stamp <= place[stamp.origin()]);
                 let Some(gone) = topics.get_mut(&topic).filter(|_| is_passed) else { continue };
-                gone.perhaps.insert(markers.before.origin());
-                gone.surely.extend(markers.after.filter(|_| notes.contains(note)).map(Stamp::origin));
+                let regions = (0..MAX_ORIGINS as u8)
+                    .map(Origin)
+                    .filter(|it| is_erasure || *it == markers.before.origin());
+                let is_sure = markers.after.is_some() && notes.contains(note);
+                gone.perhaps.extend(regions.clone());
+                gone.surely.extend(regions.filter(|_| is_sure));
+                gone.is_erased |= is_erasure && is_sure;
             }
         }
     }

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use sennit::{Entry, Offsets, ReadError, Session, Start, Topic};
 use sennit_wire::Origin;
 
-use super::model::{Definition, Model};
+use super::model::{Definition, Model, Name};
 use super::work::{INVOICES, NAMES, ORDERS, note_of, read};
 
 pub struct Survey {
@@ -58,9 +58,10 @@ impl Survey {
 
     pub fn judge(&self, model: &mut Model) {
         for name in NAMES {
-            let (found, versions) = (self.definition(name), &model.name(name).versions);
+            let (found, Name { versions, may_be_erased, .. }) = (self.definition(name), model.name(name));
             assert!(
-                Definition::is_among(&found, &Vec::from_iter(versions.possible())),
+                Definition::is_among(&found, &Vec::from_iter(versions.possible()))
+                    || (*may_be_erased && found.is_none()),
                 "O5: region {} has the wrong {name}: {found:?}, after {versions:?}",
                 self.region
             );

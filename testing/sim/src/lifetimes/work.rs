@@ -5,8 +5,10 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use sennit::{
-    Bookmark, Entry, GroupError, NewEntry, ReadError, Retain, Session, Start, Topic, TopicError, Until,
+    Bookmark, Entry, GroupError, NewEntry, ReadError, Retain, Session, Start, Topic, TopicError, Undecided,
+    Until,
 };
+use sennit_checker::marks::mark;
 use sennit_wire::{Origin, Stamp, Time};
 
 use super::model::{Definition, Markers, Model, Note, Trim};
@@ -74,6 +76,7 @@ impl Task {
         let entry = NewEntry::new(note.to_string()).key(self.random.u8(..16).to_string());
         // Half are large enough to be compressed.
         let entry = if note.is_multiple_of(2) { entry.header("padding", " ".repeat(500)) } else { entry };
+        let entry = if self.model.borrow().erases { entry.header("mark", mark(note)) } else { entry };
         let outcome = match &topics[..] {
             [topic] => self.session.append(topic, entry).await,
             topics => self.session.append_atomic(topics, entry).await,
@@ -103,6 +106,9 @@ impl Task {
             let note = self.model.borrow_mut().add_entry(self.began, &orders);
             self.model.borrow_mut().writers.get_mut(&name)?.notes.push(note);
             let number = self.model.borrow().writers[&name].notes.len() as u64;
+            if writer.was_committed(number, [orders[0].key(&name)]) == Err(Undecided::OtherRegion) {
+                self.model.borrow_mut().writers.get_mut(&name)?.unowned.insert(note);
+            }
             let stamp = writer
                 .append(number, &orders, NewEntry::new(note.to_string()).key(name.clone()))
                 .await
@@ -129,11 +135,27 @@ impl Task {
         let mut place = bookmark.lowest_place();
         bookmark.parts().iter().for_each(|part| place.merge(&part.place()));
         trace!("{name} is trimmed to {place:?}, after {}", markers.before);
-        self.model.borrow_mut().trims.push(Trim { markers, topic: topic.id(), notes, place });
-        self.session.trim([&topic], &bookmark).await.ok()?;
+        let is_erasure = self.draws_erasure();
+        self.model.borrow_mut().trims.push(Trim { markers, topic: topic.id(), notes, place, is_erasure });
+        match is_erasure {
+            true => self.session.erase([&topic], &bookmark).await.ok()?,
+            false => self.session.trim([&topic], &bookmark).await.ok()?,
+        }
         let after = self.mark().await;
         self.model.borrow_mut().trims[index].markers.after = after;
         Some(())
+    }
+
+    fn draws_erasure(&mut self) -> bool {
+        self.model.borrow().erases && self.random.bool()
+    }
+
+    /// Each erasure has the bucket purged of all the earlier ones too.
+    pub async fn erase_a_scrap(&mut self) {
+        self.session.append(0, "scrap").await.expect("the cluster is healthy");
+        let end =
+            self.session.read([0], Start::End, Until::End).await.expect("the cluster is healthy").bookmark();
+        self.session.erase([0], &end).await.expect("the cluster is healthy");
     }
 
     pub async fn change_topic(&mut self, name: &'static str) -> Option<()> {
@@ -153,8 +175,11 @@ impl Task {
             .versions
             .changes
             .push((Markers { before, after: None }, new.clone()));
+        let erased = old.as_ref().and_then(|it| it.id).filter(|_| new.is_none() && self.draws_erasure());
+        self.model.borrow_mut().name(name).may_be_erased |= erased.is_some();
         let client = self.session.client();
         let outcome = match (old, new) {
+            _ if erased.is_some() => client.erase_topic(name).await.map(|()| None),
             (_, None) => client.delete_topic(name).await.map(|()| None),
             (None, Some(new)) => client.create_topic_with(name, new.shards, new.retain).await.map(Some),
             (Some(old), Some(new)) if old.shards != new.shards => {
@@ -176,6 +201,7 @@ impl Task {
                 }
                 let after = self.mark().await?;
                 let mut model = self.model.borrow_mut();
+                model.erased_topics.extend(erased.map(|topic| (topic, after)));
                 let name = model.name(name);
                 name.versions.changes.last_mut()?.0.after = Some(after);
                 name.known.insert(self.region(), name.versions.replaced());

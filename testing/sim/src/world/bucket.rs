@@ -17,6 +17,7 @@ use sennit_wire::{NodeId, Origin, Shard};
 
 use super::{DAWN_MS, Event, NodeRole, World};
 use crate::check::archives::{self, Archives};
+use crate::check::deletions;
 use crate::rng::{RngExt, ms};
 use crate::shape::BUCKET_URL;
 
@@ -83,6 +84,16 @@ impl World {
     pub fn set_bucket_fault(&mut self, region: Origin, fault: BucketFault) {
         trace!("region {region} has {fault:?}");
         self.bucket_faults.insert(region, fault);
+    }
+
+    /// From now on the bucket says that it keeps old versions.
+    pub fn keep_versions(&mut self) {
+        self.deleted_objects.get_mut().expect("nothing panicked").is_admitted = true;
+    }
+
+    /// From now on, holds each deletion against the bucket's own manifests, whether or not the world is checked.
+    pub fn watch_deletions(&mut self) {
+        self.deleted_objects.get_mut().expect("nothing panicked").unjudged = Some(Vec::new());
     }
 
     /// Makes the bucket a folder on a file system of this size.
@@ -258,6 +269,12 @@ impl World {
         };
         let done = self.costs.count_walks(|| job.run(&faulty));
         let mut read = faulty.read.into_inner().expect("nothing panicked");
+        let unjudged =
+            self.deleted_objects.get_mut().expect("nothing panicked").unjudged.as_mut().map(std::mem::take);
+        // A search that meets a loss tries whatever an older directory names.
+        if let Some(deleted) = unjudged.filter(|_| !self.checks.archives.has_harmed(self.region_of(id))) {
+            deletions::judge(&self.bucket, &deleted);
+        }
         read.retain(|path| bucket.is_none() && !self.checks.archives.is_harmed(path));
         (done, read)
     }
@@ -355,6 +372,10 @@ pub(super) struct DeleteMarkers {
     most_passed: usize,
     /// How many deletions were of streams' objects.
     objects: u32,
+    /// Whether the bucket says that it keeps them.
+    is_admitted: bool,
+    /// Those of the present job, if they are watched.
+    unjudged: Option<Vec<String>>,
 }
 
 impl Faulty<'_> {
@@ -420,6 +441,7 @@ impl Bucket for Faulty<'_> {
         self.bucket.delete(path)?;
         let mut deleted = self.deleted.lock().expect("nothing panicked");
         deleted.paths.insert(path.into());
+        deleted.unjudged.iter_mut().for_each(|paths| paths.push(path.into()));
         deleted.objects += u32::from(archives::parse(path).is_some());
         self.may_fail()
     }
@@ -443,6 +465,11 @@ impl Bucket for Faulty<'_> {
     fn folders(&self) -> io::Result<Vec<String>> {
         self.may_fail()?;
         self.bucket.folders()
+    }
+
+    fn keeps_versions(&self, _: &str) -> io::Result<bool> {
+        self.may_fail()?;
+        Ok(self.deleted.lock().expect("nothing panicked").is_admitted)
     }
 
     fn identify(&self, _: &str) -> io::Result<Option<FileIdentity>> {

@@ -149,7 +149,8 @@ fn trimmed_entries_leave_the_bucket_of_the_region_that_trimmed_them() {
             let end = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
             session.trim([&people], &end).await.unwrap();
         });
-        rig.world.outwait(|world| (stored_bytes(world, EAST) > KEPT_BYTES).then(|| "nothing is freed".into()));
+        rig.world
+            .outwait(|world| (stored_bytes(world, EAST) > KEPT_BYTES).then(|| "nothing is freed".into()));
         if regions.len() > 1 {
             assert!(stored_bytes(&rig.world, WEST) > 3 * KEPT_BYTES);
         }

@@ -18,6 +18,7 @@ mod cut_links;
 mod cut_nodes;
 mod deployment;
 mod diagnostics;
+mod erasure;
 mod failover;
 mod finality;
 mod former_members;

@@ -129,6 +129,7 @@ impl Rig {
 
     pub fn options(&self, region: Origin) -> ClientOptions {
         let options = ClientOptions::from_file(self.cluster.cluster_file()).unwrap();
+        let options = self.cluster.token().into_iter().fold(options, ClientOptions::token);
         options.region(self.name(region)).timeout(PATIENCE)
     }
 

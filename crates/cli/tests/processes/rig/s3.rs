@@ -66,7 +66,7 @@ impl S3 {
         s3
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.scratch.shell().path(name)
     }
 

@@ -693,7 +693,13 @@ impl Publisher {
 
         self.encoded_at = Some(ctx.now);
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.store.version());
-        if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {
+        // Strays change no manifest, and are deleted only after one.
+        let has_strays = !log.state.reclaims.superseded.is_subset(&self.published.freed.superseded);
+        if manifest.has_same_pieces(&self.published.manifest)
+            && ctx.now < self.rewrite_at
+            && !ends_knock
+            && !has_strays
+        {
             return;
         }
         // O8 rests on the epoch lane's pace.

@@ -13,7 +13,7 @@ use super::send;
 use crate::context::NodeContext;
 use crate::messages::{ArchiveMessage, BackupPoint};
 
-pub(super) struct BackupWait {
+pub(crate) struct BackupWait {
     lane: Lane,
     /// Random, so that every answer is from after the wait began.
     id: u64,
@@ -25,7 +25,7 @@ pub(super) struct BackupWait {
 
 #[derive(Clone, Copy)]
 enum Goal {
-    /// This lane's newest entry. The epoch lane has yet to answer.
+    /// The caller's newest entry. The epoch lane has yet to answer.
     Own(Epoch),
     /// The newer of the two. This lane has yet to close it, so more may be admitted in it.
     Open(Epoch),
@@ -33,9 +33,9 @@ enum Goal {
 }
 
 impl BackupWait {
-    /// For all that the lane has committed.
-    pub fn new(ctx: &mut NodeContext, lane: Lane) -> Self {
-        let (id, goal) = (ctx.random.u64(..), Goal::Own(ctx.tip(lane).newest_entry));
+    /// For all that the region has committed up to this epoch. The answers come to the head of `lane`.
+    pub fn new(ctx: &mut NodeContext, lane: Lane, epoch: Epoch) -> Self {
+        let (id, goal) = (ctx.random.u64(..), Goal::Own(epoch));
         Self { lane, id, goal, heard: BTreeMap::new(), ask_at: ctx.now }
     }
 

@@ -19,6 +19,7 @@ mod cost;
 mod knock;
 mod losses;
 mod marker;
+mod purging;
 mod reclaimer;
 pub mod restore;
 mod restored_totals;
@@ -43,7 +44,9 @@ use sennit_wire::{
 
 use self::access::AccessMonitor;
 use self::archivist::{Archivist, is_behind, may_write};
+pub(super) use self::backup_wait::BackupWait;
 use self::marker::{MarkerWatch, is_marker_disputed};
+pub(super) use self::purging::is_current;
 use self::scrubber::{Scrubber, committed_losses};
 use self::surveyor::Surveyor;
 use self::uploader::Uploader;
@@ -54,7 +57,7 @@ use crate::lane::log::RecordBuilder;
 use crate::lane::replica::Replica;
 use crate::messages::{ArchiveMessage, BackupPoint, BucketAccess, Message};
 use crate::state::{
-    Archives, Catalogue, Change, CutoffsByTopic, ExplicitCutoffs, LaneState, NameOwners, Placement,
+    Archives, Catalogue, Change, CutoffsByTopic, Erasures, ExplicitCutoffs, LaneState, NameOwners, Placement,
     RegionUuids, RestorePoints, RetentionState, Totals, UndoChange, UndoMark, UndoSteps,
 };
 use crate::timeouts::EVICT_INTERVAL;
@@ -96,6 +99,8 @@ pub(crate) struct LaneManifest {
     numberings: OffsetNumberings,
     #[wire(since = 8)]
     splits: Splits,
+    #[wire(since = 8)]
+    erasures: Erasures,
 }
 
 /// What a restore needs in order to go back from a manifest to its cut. Later files do not replace it.
@@ -113,6 +118,7 @@ impl LaneManifest {
             cluster: ctx.setup.cluster.id,
             layout: ctx.setup.layout,
             splits: state.splits.clone(),
+            erasures: state.erasures.clone(),
             regions: ctx.setup.cluster.regions.iter().map(|region| region.name.clone()).collect(),
             region_uuids: ctx.map.region_uuids,
             retired: ctx.map.retired.clone(),
@@ -182,6 +188,8 @@ impl Archiver {
                     archivist.reclaimer.handle_answer(ctx, id, *point);
                 }
             }
+            // The server gives it to the eraser.
+            ArchiveMessage::Purge(_) => {}
             ArchiveMessage::Sighting { stream, object, sighting } => {
                 if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
                     archivist.handle_sighting(from, stream, &object, sighting);

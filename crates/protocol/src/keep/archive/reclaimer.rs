@@ -8,6 +8,8 @@
 //! The lane's state says in which epochs entries have died, so a pass looks only at their objects, and the next head goes on
 //! from where this one was. The stream's uploads go on while a job runs. The [sweeper](super::sweeper) deletes what is
 //! superseded. See journal/691.
+//!
+//! A pass [for an erasure](super::purging) needs no beginning and no wait, since its region has waited for the backup.
 
 use std::sync::Arc;
 
@@ -15,6 +17,8 @@ use sennit_storage::{BucketOutcome, DropRules, Examination, Examined, Rewritten,
 use sennit_wire::{Epoch, Index, Origin, Seek, Stamp, Stream, Time};
 
 use super::backup_wait::BackupWait;
+use super::cost::MANIFESTS_PER_INTERVAL;
+use super::purging::Purging;
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::RecordBuilder;
 use crate::messages::BackupPoint;
@@ -37,6 +41,7 @@ const MAX_SUPERSEDED: usize = 4096;
 pub(super) struct Reclaimer {
     stage: Stage,
     next_pass_at: Time,
+    next_purge_at: Time,
 }
 
 #[derive(Default)]
@@ -57,10 +62,19 @@ struct Pass {
     /// It goes through the origins in turn.
     origin: Origin,
     next: Index,
+    purging: Option<Purging>,
 }
 
 impl Reclaimer {
     pub fn tick(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
+        if matches!(self.stage, Stage::Idle)
+            && ctx.now >= self.next_purge_at
+            && let purging @ Some(_) = Purging::begin_if_due(ctx, builder)
+        {
+            self.next_purge_at = ctx.now + retry_delay(ctx);
+            let rules = Arc::new(ctx.store.drop_rules().only_for_erasure(builder.stream.lane));
+            self.stage = Stage::Resting(Pass { rules, origin: Origin(0), next: 0, purging }, ctx.now);
+        }
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Idle if ctx.now >= self.next_pass_at && has_work(ctx, builder) => {
                 self.next_pass_at = ctx.now + ctx.setup.tuning.upload_after * INTERVALS_PER_PASS;
@@ -69,10 +83,10 @@ impl Reclaimer {
             }
             Stage::Beginning(record) if builder.has_committed(ctx, record) => Stage::AwaitingBackup(
                 Arc::new(drop_rules(ctx, builder)),
-                BackupWait::new(ctx, builder.stream.lane),
+                BackupWait::new(ctx, builder.stream.lane, ctx.tip(builder.stream.lane).newest_entry),
             ),
             Stage::AwaitingBackup(rules, mut wait) => match wait.tick(ctx) {
-                true => Stage::Resting(Pass { rules, origin: Origin(0), next: 0 }, ctx.now),
+                true => Stage::Resting(Pass { rules, origin: Origin(0), next: 0, purging: None }, ctx.now),
                 false => Stage::AwaitingBackup(rules, wait),
             },
             // A bucket that has lost something may need the objects as they are, and its backup may end earlier.
@@ -81,8 +95,7 @@ impl Reclaimer {
                 pass.begin_job(ctx, builder)
             }
             Stage::Ended(pass, examined, until) if examined.rewritten.is_none() => {
-                change(ctx, builder, ReclaimChange::Examined(pass.origin, examined.through));
-                Stage::Resting(Pass { next: examined.next, ..pass }, until)
+                pass.end_job(ctx, builder, *examined, until)
             }
             stage => stage,
         };
@@ -99,6 +112,7 @@ impl Reclaimer {
         let Stage::Ended(pass, examined, _) = &mut self.stage else { return };
         let Some(Rewritten { superseded, .. }) = examined.rewritten.take() else { return };
         reached!("a rewritten object was committed");
+        pass.purging.iter_mut().for_each(Purging::record_rewrite);
         let names = superseded.into_iter().map(|name| (pass.origin, name));
         change(ctx, builder, ReclaimChange::Superseded(names.collect()));
     }
@@ -112,7 +126,8 @@ impl Reclaimer {
         newest: Epoch,
     ) {
         self.give_up();
-        if builder.state.reclaims.unexamined.contains_key(&origin) {
+        if builder.state.reclaims.unexamined.contains_key(&origin) || builder.state.reclaims.purged.is_some()
+        {
             change(ctx, builder, ReclaimChange::Repaired(origin, newest));
         }
     }
@@ -133,25 +148,25 @@ impl Reclaimer {
     }
 
     pub fn handle_outcome(&mut self, ctx: &NodeContext, outcome: BucketOutcome) {
-        if let (Stage::Running(pass, _, began), BucketOutcome::Examined(examined)) =
-            (std::mem::take(&mut self.stage), outcome)
-        {
+        let Stage::Running(pass, _, began) = std::mem::take(&mut self.stage) else { return };
+        if let BucketOutcome::Examined(examined) = outcome {
             let rest = ctx.setup.tuning.upload_after / OBJECTS_PER_INTERVAL * examined.objects;
             self.stage = Stage::Ended(pass, examined, ctx.now + rest.max(ctx.now - began));
+        } else if pass.purging.is_some() {
+            // The lane's state does not say how far such a pass has got.
+            self.stage = Stage::Resting(pass, ctx.now + retry_delay(ctx));
         }
     }
 }
 
 impl Pass {
-    fn begin_job(self, ctx: &mut NodeContext, builder: &RecordBuilder) -> Stage {
+    fn begin_job(mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) -> Stage {
         let stream = Stream { lane: builder.stream.lane, origin: self.origin };
+        let erases_through = self.purging.as_mut().map(|it| it.last_of(ctx, stream));
         let unexamined = builder.state.reclaims.unexamined.get(&self.origin);
         let epochs = unexamined.and_then(|it| it.earlier.within(0..=self.rules.last_epoch(stream).0).next());
-        let Some(epochs) = epochs else {
-            return match ctx.setup.cluster.origins().find(|origin| *origin > self.origin) {
-                Some(origin) => Stage::Resting(Self { origin, next: 0, ..self }, ctx.now),
-                None => Stage::Idle,
-            };
+        let Some(epochs) = erases_through.map(|_| 0..=u64::MAX).or(epochs) else {
+            return self.end_stream(ctx, builder, ctx.now);
         };
         // Only a listing leads to the objects before an accepted loss, so those stay as they are.
         let lost = ctx.store.accepted_losses(stream).last().map_or(0, |records| *records.end());
@@ -163,9 +178,50 @@ impl Pass {
             last_epoch: Epoch(*epochs.end()),
             max_span_ms: (ctx.setup.tuning.upload_after * INTERVALS_PER_OBJECT).as_millis() as u64,
             id: ctx.random.u64(..),
+            erases_through,
         };
         Stage::Running(self, ctx.store.examine(stream, examination), ctx.now)
     }
+
+    /// To be called once any rewrite is committed.
+    fn end_job(
+        mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        examined: Examined,
+        until: Time,
+    ) -> Stage {
+        let Examined { next, through, erasing, .. } = examined;
+        match &mut self.purging {
+            None => change(ctx, builder, ReclaimChange::Examined(self.origin, through)),
+            Some(purging) => purging.record_job(&erasing),
+        }
+        if !erasing.strays.is_empty() {
+            reached!("an erasure found objects that no search leads to");
+            let names = erasing.strays.into_iter().map(|name| (self.origin, name));
+            change(ctx, builder, ReclaimChange::Superseded(names.collect()));
+        }
+        if erasing.is_last {
+            self.end_stream(ctx, builder, until)
+        } else {
+            Stage::Resting(Self { next, ..self }, until)
+        }
+    }
+
+    fn end_stream(self, ctx: &NodeContext, builder: &mut RecordBuilder, until: Time) -> Stage {
+        if let Some(origin) = ctx.setup.cluster.origins().find(|origin| *origin > self.origin) {
+            return Stage::Resting(Self { origin, next: 0, ..self }, until);
+        }
+        if let Some(purged) = self.purging.and_then(Purging::outcome) {
+            reached!("a lane's part of the bucket was purged");
+            change(ctx, builder, ReclaimChange::Purged(purged));
+        }
+        Stage::Idle
+    }
+}
+
+fn retry_delay(ctx: &NodeContext) -> std::time::Duration {
+    ctx.setup.tuning.upload_after / MANIFESTS_PER_INTERVAL
 }
 
 /// A restore gives this region's trims to the others. In their orders a trimmed entry may follow one that is kept, and is then

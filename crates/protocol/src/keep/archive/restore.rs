@@ -659,6 +659,8 @@ impl Restore {
             let mut state = self.state(local, streams);
             if local.lane == layout.epoch_lane() {
                 state.settings = settings.clone();
+                state.erasures = self.backup.manifest(local.lane).erasures.clone();
+                state.erasures.logged_for = self.backup.regions().len() as u8;
                 // T9: the backup does not say what another region's retention was, and it may have been longer.
                 if region != self.backup.folder.region {
                     (state.settings.retain_age_ms, state.settings.retain_bytes) = (None, None);

@@ -7,16 +7,20 @@
 //! | A deletion | The same, and gives the topic the cutoffs that it had before |
 //! | Expiry under a retention that held at the cut | Keeps it |
 //! | Expiry under a shorter one | Lowers the cutoffs again. A shard is *overtaken* if its records are gone. |
+//! | An erasure | Keeps it, with the deletion of its topics |
 //! | A new region, a retirement, or a claim to a writer's name | Keeps it, since none deletes anything |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use sennit_storage::{Bucket, RegionFolder, read_cutoffs, read_cutoffs_after};
-use sennit_wire::{Cutoffs, Epoch, EpochVector, Lane, Origin, Retain, Shard, Stamp, Stream, TopicId, Wire};
+use sennit_wire::{
+    Cutoffs, Epoch, EpochVector, Lane, Origin, PerOrigin, Retain, Shard, ShardStamps, Stamp, Stream, TopicId,
+    Wire,
+};
 
 use super::{CutoffsFile, LaneManifest};
-use crate::state::{Catalogue, RetentionState, Undo};
+use crate::state::{Catalogue, ErasureChange, Erasures, RetentionChange, RetentionState, Undo};
 
 /// What came of rewinding a backup.
 #[derive(Clone, Default)]
@@ -50,8 +54,41 @@ pub(super) fn rewind(
         // Each lane writes its manifests at its own pace, so this one may have obeyed a change that the epoch lane's lacks.
         shortened.is_unknown = !is_whole || manifest.shortened_in > region.shortened_in;
         rewinder.rewind_lane(lane, manifest, &region.catalogue, &shortened)?;
+        hide_erased(lane, manifest, region);
     }
     Ok(rewinder.rewound)
+}
+
+/// The restored regions carry out every erasure again, since the backup may be from before it had finished.
+fn keep_erasures(manifest: &mut LaneManifest) {
+    let mut ordered = manifest.erasures.ordered();
+    // A topic that was created after the cut has no entries, and the next of its name will have its id.
+    ordered.topics.retain(|topic, _| manifest.catalogue.topics.contains_key(topic));
+    for (topic, place) in &mut ordered.topics {
+        *place = PerOrigin::default();
+        manifest.catalogue.topics.entry(*topic).and_modify(|it| it.definition.options.is_deleted = true);
+    }
+    let former_buckets = std::mem::take(&mut manifest.erasures.former_buckets);
+    manifest.erasures = Erasures { former_buckets, ..Erasures::default() };
+    manifest.erasures.follow_bucket(manifest.settings.bucket.as_ref(), None);
+    if !ordered.is_empty() {
+        manifest.erasures.apply(ErasureChange::Ordered(ordered));
+    }
+}
+
+/// So that no reader gets erased entries in a restored region's first moments.
+fn hide_erased(lane: Lane, manifest: &mut LaneManifest, region: &LaneManifest) {
+    let layout = manifest.layout.with_splits(&manifest.splits).with_splits(&region.splits);
+    for (origin, _) in region.erasures.waiting.horizon().iter() {
+        let cutoffs = manifest.retention.cutoffs.get(&origin).cloned().unwrap_or_default();
+        let shards = region.erasures.waiting.shards.iter().map(|(shard, place)| (*shard, place[origin]));
+        let shards: ShardStamps = shards
+            .filter(|(shard, stamp)| cutoffs.of(*shard) < *stamp && layout.of(origin).has_held(lane, *shard))
+            .collect();
+        if !shards.is_empty() {
+            manifest.retention.apply(RetentionChange::HeldCutoffs(origin, shards));
+        }
+    }
 }
 
 /// The retentions that were shortened after the cut.
@@ -131,6 +168,7 @@ impl Rewinder<'_> {
                 Undo::Trim(..) | Undo::Expiry { .. } => {}
             }
         }
+        keep_erasures(manifest);
         for (id, topic) in newest {
             if manifest.catalogue.topics.get(&id).is_none_or(|it| it.definition != topic.definition) {
                 self.rewound.undone_topics.insert(topic.definition.name);

@@ -8,7 +8,7 @@ use sennit_wire::{Index, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::replica::Replica;
-use crate::state::{Holding, Inventory, RangeState};
+use crate::state::{Holding, Inventory, PurgeProgress, RangeState};
 
 impl Inventory {
     /// `leaving` has a record of each range that this node is giving up in a merge.
@@ -29,8 +29,16 @@ impl Inventory {
             verdicts: ctx.known.ranges.own_verdicts.clone(),
             eviction_pause: ctx.known.ranges.eviction_pause,
             settings_revision: ctx.store.settings().revision,
+            purge: purge_progress(ctx, replicas),
         }
     }
+}
+
+fn purge_progress(ctx: &NodeContext, replicas: &[Replica]) -> PurgeProgress {
+    let version = ctx.store.purge().version;
+    let logs = replicas.iter().filter(|it| version != 0 && it.serves_reads()).map(Replica::log);
+    let buckets = logs.map(|log| (log.lane, log.state.reclaims.purged.clone())).collect();
+    PurgeProgress { version, is_disk_purged: ctx.store.is_purged(), buckets }
 }
 
 fn holding(

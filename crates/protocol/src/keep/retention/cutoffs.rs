@@ -177,7 +177,7 @@ pub(crate) fn trim_shards(
 }
 
 /// Raises cutoffs, and puts a hold on the entries that they pass.
-fn hide_shards(
+pub(crate) fn hide_shards(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     origin: Origin,
@@ -192,7 +192,7 @@ fn hide_shards(
 }
 
 /// Raises cutoffs, and ends the holds below them.
-pub(super) fn raise_shards(
+pub(crate) fn raise_shards(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     origin: Origin,

@@ -30,11 +30,13 @@ use sennit_wire::{
 
 pub(crate) use self::cutoffs::{cutoffs_of, expired_of, missed_of};
 use self::cutoffs::{drop_unused_ages, log_expired, raise_missed, topic_ages, trim_shards, within};
+pub(super) use self::cutoffs::{hide_shards, raise_shards};
 use self::deleted::DeletedSweep;
 use self::grace::{GraceClock, grace_age, has_grace};
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::service::Retention;
-use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
+pub(super) use self::size::place_at;
+use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder, has_uncommitted_trim};
 use crate::messages::{

@@ -216,7 +216,7 @@ impl SizeHorizon {
 }
 
 /// The place of a local stamp, at which the region had admitted `deps`.
-pub(super) fn place_at(here: Origin, stamp: Stamp, deps: &EpochVector) -> OrderPlace {
+pub(crate) fn place_at(here: Origin, stamp: Stamp, deps: &EpochVector) -> OrderPlace {
     let mut place = OrderPlace::default();
     deps.iter().for_each(|(origin, epoch)| place[origin] = Stamp::end_of(epoch));
     place[here] = stamp;

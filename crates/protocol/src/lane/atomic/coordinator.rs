@@ -153,6 +153,13 @@ impl Coordinator {
         self.undecided.len() + self.unfinished.len()
     }
 
+    /// Whether any of those attempts is for such a shard.
+    pub fn has_attempt_on(&self, select: impl Fn(Shard) -> bool) -> bool {
+        let undecided = self.undecided.values().map(|it| parts(&it.pending).0);
+        let unfinished = self.unfinished.values().map(|it| &it.decision.entry.shards);
+        undecided.chain(unfinished).flatten().any(|shard| select(*shard))
+    }
+
     pub fn suspects_any(&self, layout: Layout, shards: &[Shard]) -> bool {
         !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.lane_of(*shard)))
     }

@@ -40,6 +40,11 @@ impl Head {
         self.pipeline.is_active(ctx) && self.pipeline.stall(ctx).is_none()
     }
 
+    /// Whether an atomic append that it has taken may yet add an entry to such a shard, on any lane.
+    pub fn is_deciding_for(&self, select: impl Fn(sennit_wire::Shard) -> bool) -> bool {
+        self.coordinator.has_attempt_on(select)
+    }
+
     pub fn has_records_in_flight(&self) -> bool {
         !self.pipeline.is_empty()
     }

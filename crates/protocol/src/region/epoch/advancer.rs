@@ -15,7 +15,7 @@ use super::raises::{LoosePeriodTimer, end_loose_periods, fence_restored_raises, 
 use super::remote_topics::RemoteTopics;
 use super::splits::{due_split, empty_through, follow_splits, regain_splits, split};
 use super::timing::EpochTiming;
-use super::{catalogue, names};
+use super::{catalogue, erasures, names};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{EmptyEpochs, HeadTime, LaneProgress};
@@ -232,6 +232,7 @@ impl EpochAdvancer {
             fence_restored_raises(ctx, builder);
         }
         catalogue::log_for_new_regions(ctx, builder);
+        erasures::log_for_new_regions(ctx, builder);
         names::log_for_new_regions(ctx, builder);
         let mut newest_entries = EpochVector::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
@@ -324,6 +325,9 @@ impl EpochAdvancer {
                 .deletions
                 .drain(..due)
                 .for_each(|(_, deleted)| catalogue::merge(ctx, builder, origin, deleted));
+            while let Some((_, erasure)) = remote.erasures.pop_front_if(|(epoch, _)| *epoch <= admitted) {
+                erasures::order_erasure(ctx, builder, erasure);
+            }
         }
     }
 

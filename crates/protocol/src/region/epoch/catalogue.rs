@@ -106,11 +106,19 @@ pub(crate) fn delete_topic(
     if known.definition.name == KAFKA_GROUPS_TOPIC {
         return Response::Refused { id, refusal: Refusal::Forbidden };
     }
+    delete(ctx, builder, topic);
+    Response::Retry { lane: builder.stream.lane }
+}
+
+/// It does nothing unless the topic exists.
+pub(super) fn delete(ctx: &NodeContext, builder: &mut RecordBuilder, topic: TopicId) {
+    let Some(known) = builder.state.catalogue.topics.get(&topic).filter(|it| !it.is_deleted()) else {
+        return;
+    };
     let mut definition = known.definition.clone();
     tracing::info!(name = definition.name, "deleting a topic");
     definition.options.is_deleted = true;
     log(ctx, builder, definition);
-    Response::Retry { lane: builder.stream.lane }
 }
 
 /// Changes a topic's retention and configs, if they have this digest. A full disk does not stop it, since it may be the

@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
-    ChunkEntry, Epoch, EpochVector, Index, Origin, Page, Seek, Selection, Shard, Split, Stamp, Stream,
-    TopicDefinition, Trailing, Wire, chunks,
+    ChunkEntry, Epoch, EpochVector, Erasure, Index, Origin, Page, Seek, Selection, Shard, Split, Stamp,
+    Stream, TopicDefinition, Trailing, Wire, chunks,
 };
 
 use crate::context::{NodeContext, RangeMap, ReadWaiter};
-use crate::state::{Admission, NameEntry, Sources, SplitEntry};
+use crate::state::{Admission, ErasureEntry, NameEntry, Sources, SplitEntry};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
 const WINDOW: usize = 4096;
@@ -28,6 +28,7 @@ pub(crate) struct RemoteAdmissions {
     pub definitions: Vec<TopicDefinition>,
     /// The same for its deletions, each with its epoch, oldest first.
     pub deletions: VecDeque<(Epoch, TopicDefinition)>,
+    pub erasures: VecDeque<(Epoch, Erasure)>,
     /// The same, for writers' names.
     pub names: Vec<NameEntry>,
     /// Its splits, until this region has logged them.
@@ -55,6 +56,7 @@ impl RemoteAdmissions {
             sources,
             definitions,
             deletions: VecDeque::new(),
+            erasures: VecDeque::new(),
             names: Vec::new(),
             splits: Vec::new(),
             read_deps,
@@ -144,7 +146,10 @@ impl RemoteAdmissions {
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
         for entry in entries_in(&page, Shard::CATALOGUE) {
-            if let Some(SplitEntry(split)) = SplitEntry::parse(&entry.data) {
+            if let Some(ErasureEntry(erasure)) = ErasureEntry::parse(&entry.data) {
+                self.erasures.push_back((entry.stamp.epoch(), erasure));
+                continue;
+            } else if let Some(SplitEntry(split)) = SplitEntry::parse(&entry.data) {
                 self.splits.push(split);
                 continue;
             } else if let Some(name) = NameEntry::parse(&entry.data) {

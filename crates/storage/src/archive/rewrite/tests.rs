@@ -61,7 +61,8 @@ impl Rig {
         loop {
             self.ids += 1;
             let (rules, last_epoch) = (rules.clone(), Epoch(through));
-            let examination = Examination { rules, seek, last_epoch, max_span_ms: 0, id: self.ids };
+            let examination =
+                Examination { rules, seek, last_epoch, erases_through: None, max_span_ms: 0, id: self.ids };
             let examined = examination.run(&self.bucket, &self.reader(), 0).unwrap();
             meanwhile(self);
             if let Some(Rewritten { upload, superseded }) = examined.rewritten {

@@ -1,0 +1,462 @@
+//! An erasure leaves no byte of its entries in any file or object, changes nothing else, and says what it waits for.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use sennit::{Bookmark, GroupOptions, ReadError, Retain, Session, Start, TrimError, Until};
+use sennit_checker::marks::mark;
+use sennit_sim::{BucketFault, Death, ObjectHarm, Shape, World};
+use sennit_wire::{AdminCommand, Lane, Origin, Stamp};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The numbers of the marks in each topic. `people` is written in both regions.
+const PEOPLE: Range<usize> = 0..24;
+const LEDGER: Range<usize> = 100..124;
+const LATER: Range<usize> = 200..204;
+
+fn shape(regions: &[u16]) -> Shape {
+    let mut shape = Shape { trims_shards: true, ..Shape::of(regions, 2, 2) };
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND / 5);
+    (shape.storage.compact_after, shape.storage.segment_bytes) = (Some(SECOND), 64 << 10);
+    shape
+}
+
+fn call<T: 'static>(world: &mut World, region: Origin, task: impl AsyncFnOnce(Session) -> T + 'static) -> T {
+    let process = world.new_process(region);
+    let session = process.client().session();
+    let output = world.block_on(&process, async move { task(session).await });
+    world.kill_client(process.id);
+    output
+}
+
+/// Every other entry is large, and so is compressed in the log too.
+fn append(world: &mut World, region: Origin, topic: &'static str, numbers: Range<usize>) {
+    call(world, region, async move |session| {
+        let topic = session.client().topic(topic).await.unwrap();
+        for number in numbers {
+            let data = format!("{}{}", mark(number), " ".repeat(number % 2 * 9000));
+            session.append(topic.shard(number as u32 % 2).unwrap(), data).await.unwrap();
+        }
+    });
+}
+
+fn fill(mut world: World) -> World {
+    world.allow_unfired_faults();
+    world.watch_deletions();
+    world.run_for(3 * SECOND);
+    call(&mut world, EAST, async |session| {
+        for name in ["people", "ledger"] {
+            session.client().create_topic_with(name, 2, Retain::Forever).await.unwrap();
+        }
+    });
+    world.run_for(SECOND);
+    let regions = world.regions();
+    let mut places = Vec::new();
+    for step in 0..6 {
+        let region = regions[step % regions.len()];
+        append(&mut world, region, "people", 4 * step..4 * step + 4);
+        places = world.find_marks(PEOPLE);
+        append(&mut world, region, "ledger", 100 + 4 * step..104 + 4 * step);
+        world.run_for(SECOND / 2);
+    }
+    world.run_for(SECOND);
+    places.extend(world.find_marks(PEOPLE));
+    for kind in [".log", ".pack", "/0/0/"] {
+        assert!(places.iter().any(|it| it.contains(kind)), "no mark is found in any {kind}: {places:?}");
+    }
+    world
+}
+
+fn filled(regions: &[u16]) -> World {
+    fill(World::healthy(shape(regions)))
+}
+
+fn end_of_people(world: &mut World, region: Origin) -> Bookmark {
+    call(world, region, async |session| {
+        let people = session.client().topic("people").await.unwrap();
+        session.read([&people], Start::End, Until::End).await.unwrap().bookmark()
+    })
+}
+
+fn erase_people_before(world: &mut World, region: Origin, bookmark: Bookmark) {
+    call(world, region, async move |session| {
+        session.erase([&session.client().topic("people").await.unwrap()], &bookmark).await.unwrap()
+    });
+}
+
+fn erase_people_so_far(world: &mut World) {
+    let end = end_of_people(world, EAST);
+    erase_people_before(world, EAST, end);
+}
+
+fn erase_topic(world: &mut World, name: &'static str) {
+    call(world, EAST, async move |session| session.client().erase_topic(name).await.unwrap());
+}
+
+fn waits(world: &World) -> Vec<String> {
+    world.status().erasure.map_or(vec!["some region to answer".into()], |it| it.waits)
+}
+
+/// It looks at the very moment at which `status` first says that it has finished.
+#[track_caller]
+fn await_erasure(world: &mut World, numbers: Range<usize>) {
+    world.outwait(|world| Some(waits(world).join("; ")).filter(|it| !it.is_empty()));
+    assert_eq!(world.find_marks(numbers), [""; 0]);
+}
+
+#[track_caller]
+fn assert_waits_for(world: &mut World, words: &str) {
+    world.run_for(15 * SECOND);
+    assert!(waits(world).iter().any(|it| it.contains(words)), "{:?}", waits(world));
+}
+
+/// Each entry that is left, with its mark and its offset from the numbering's base.
+fn survey(world: &mut World, region: Origin, topic: &'static str) -> Vec<(Stamp, String, u64)> {
+    call(world, region, async move |session| {
+        let topic = session.client().topic(topic).await.unwrap();
+        let (mut reader, mut found) =
+            (session.read([&topic], Start::Remains, Until::End).await.unwrap(), Vec::new());
+        while let Some(entry) = reader.next().await.transpose().unwrap() {
+            let shard = *entry.shards().iter().find(|it| it.topic() == Some(topic.id())).unwrap();
+            let offset = session.offset_of([shard], entry.stamp).await.unwrap().unwrap();
+            let data = String::from_utf8_lossy(&entry.data).trim_end().to_owned();
+            found.push((entry.stamp, data, offset - session.base_offset([shard]).await.unwrap()));
+        }
+        found
+    })
+}
+
+fn surveys(world: &mut World, topic: &'static str) -> Vec<Vec<(Stamp, String, u64)>> {
+    world.regions().into_iter().map(|region| survey(world, region, topic)).collect()
+}
+
+fn restore(world: &mut World, source: Origin) {
+    world.rehearse_restore(source).unwrap();
+    let backup = world.bucket().clone();
+    assert!(world.restore_cluster(&backup, source).unwrap().losses.is_empty());
+    world.outwait(|world| world.status().problems.first().cloned());
+}
+
+fn retire_west(world: &mut World) {
+    world.destroy_region(WEST);
+    world.outwait(|world| {
+        world.order(EAST, AdminCommand::Retire(WEST));
+        (!world.status().healthy).then(|| world.status().to_string())
+    });
+}
+
+/// West's last entries come before east's in its own order, and are kept. So their offsets count erased ones, in both regions.
+#[test]
+fn shards_are_erased_under_kills_and_a_split_and_no_offset_moves_even_in_a_restore() {
+    for source in [EAST, WEST] {
+        let mut world = filled(&[3, 3]);
+        world.isolate(WEST);
+        append(&mut world, WEST, "people", LATER);
+        append(&mut world, EAST, "people", 24..28);
+        let end = end_of_people(&mut world, EAST);
+        world.mend_all();
+        world.run_for(3 * SECOND);
+        let (mut people, ledger) = (surveys(&mut world, "people"), surveys(&mut world, "ledger"));
+        people.iter_mut().for_each(|found| found.retain(|it| LATER.map(mark).any(|mark| mark == it.1)));
+
+        world.isolate(WEST);
+        erase_people_before(&mut world, EAST, end);
+        assert_eq!(survey(&mut world, EAST, "people"), people[0]);
+        assert_waits_for(&mut world, "to hear of an order");
+        world.mend_all();
+        for node in [EAST, WEST].into_iter().flat_map(|region| world.nodes_of(region)).collect::<Vec<_>>() {
+            world.run_for(SECOND / 3);
+            world.kill(node, Death::PowerLoss);
+            world.run_for(SECOND / 5);
+            world.start(node);
+        }
+        await_erasure(&mut world, 0..28);
+        world.outwait(|world| world.status().problems.first().cloned());
+        let from_the_beginning = call(&mut world, WEST, async |session| {
+            let people = session.client().topic("people").await.unwrap();
+            session.read([&people], Start::Beginning, Until::End).await?.next().await.transpose()
+        });
+        assert!(matches!(from_the_beginning, Err(ReadError::Trimmed { .. })), "{from_the_beginning:?}");
+        assert_eq!(
+            (surveys(&mut world, "people"), surveys(&mut world, "ledger")),
+            (people.clone(), ledger.clone())
+        );
+
+        restore(&mut world, source);
+        assert_eq!(world.find_marks(0..28), [""; 0]);
+        assert_eq!((surveys(&mut world, "people"), surveys(&mut world, "ledger")), (people, ledger));
+    }
+}
+
+#[test]
+fn a_topic_is_erased_with_its_predecessors_and_with_what_a_region_appends_before_it_hears() {
+    let mut world = filled(&[3, 1]);
+    call(&mut world, EAST, async |session| session.client().delete_topic("people").await.unwrap());
+    world.run_for(2 * SECOND);
+    call(&mut world, EAST, async |session| session.client().create_topic("people", 2).await.unwrap());
+    world.run_for(SECOND);
+    let ledger = surveys(&mut world, "ledger");
+    world.isolate(WEST);
+    erase_topic(&mut world, "people");
+    append(&mut world, WEST, "people", 24..28);
+    assert_waits_for(&mut world, "has stopped appending");
+    world.mend_all();
+    await_erasure(&mut world, 0..28);
+
+    call(&mut world, EAST, async |session| session.client().create_topic("people", 2).await.unwrap());
+    append(&mut world, EAST, "people", LATER);
+    world.run_for(5 * SECOND);
+    restore(&mut world, WEST);
+    await_erasure(&mut world, 0..28);
+    assert_eq!(
+        (surveys(&mut world, "ledger"), survey(&mut world, WEST, "people").len()),
+        (ledger, LATER.len())
+    );
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_purge_only_delays_it() {
+    for changes in (1..40).step_by(3) {
+        let mut world = filled(&[3]);
+        erase_people_so_far(&mut world);
+        let node = world.replicas(EAST, world.layout().epoch_lane())[changes as usize % 2];
+        world.run_until("the purge", |world| world.server(node).unwrap().store().purge().version != 0);
+        world.arm_crash(node, changes, Death::PowerLoss);
+        world.run_for(SECOND);
+        world.disarm_crash(node);
+        world.start(node);
+        await_erasure(&mut world, PEOPLE);
+        assert_eq!(survey(&mut world, EAST, "ledger").len(), LEDGER.len());
+    }
+}
+
+#[test]
+fn an_old_disk_that_returns_is_waited_for_and_gives_no_other_its_bytes() {
+    let mut world = filled(&[3]);
+    let [old, wiped, _] = world.nodes_of(EAST)[..] else { panic!() };
+    let copy = world.disk(old).clone();
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    world.crash(old);
+    world.restore(old, &copy);
+    world.slow_disk(old, SECOND / 10);
+    world.start(old);
+    world.run_until("status to notice", |world| {
+        waits(world).iter().any(|it| it.contains("to rewrite its disk"))
+    });
+    world.crash(wiped);
+    world.wipe(wiped);
+    world.start(wiped);
+    world.run_for(3 * SECOND);
+    assert_eq!(survey(&mut world, EAST, "people"), []);
+    world.slow_disk(old, Duration::ZERO);
+    await_erasure(&mut world, PEOPLE);
+}
+
+#[test]
+fn an_erasure_waits_for_a_node_that_is_down_until_it_returns_or_is_forgotten() {
+    for is_forgotten in [false, true] {
+        let mut world = filled(&[4]);
+        let node = world.replicas(EAST, Lane(0))[0];
+        world.crash(node);
+        world.run_for(2 * SECOND);
+        erase_people_so_far(&mut world);
+        assert_waits_for(&mut world, "to rewrite its disk");
+        if is_forgotten {
+            world.wipe(node);
+            world.order(EAST, AdminCommand::Forget(node));
+        } else {
+            world.start(node);
+        }
+        await_erasure(&mut world, PEOPLE);
+        assert_eq!(world.status().to_string().contains("which is forgotten"), is_forgotten);
+    }
+}
+
+#[test]
+fn an_erasure_waits_for_a_region_that_is_down_until_it_is_retired() {
+    for is_topic in [false, true] {
+        let mut world = filled(&[3, 1]);
+        world.isolate(WEST);
+        append(&mut world, EAST, "people", 24..28);
+        if is_topic {
+            erase_topic(&mut world, "people")
+        } else {
+            erase_people_so_far(&mut world)
+        }
+        assert_waits_for(&mut world, if is_topic { "stopped appending" } else { "every region has copied" });
+        retire_west(&mut world);
+        await_erasure(&mut world, 0..28);
+        assert!(world.status().to_string().contains("which is retired"));
+        world.run_for(2 * SECOND);
+        restore(&mut world, EAST);
+        await_erasure(&mut world, 0..28);
+    }
+}
+
+#[test]
+fn a_full_disk_takes_the_order_and_finishes_once_it_has_room() {
+    let mut world = filled(&[3]);
+    let end = end_of_people(&mut world, EAST);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(128 << 10)));
+    world.run_for(2 * SECOND);
+    erase_people_before(&mut world, EAST, end);
+    world.run_for(10 * SECOND);
+    assert!(!waits(&world).is_empty() || world.find_marks(PEOPLE).is_empty());
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, None));
+    await_erasure(&mut world, PEOPLE);
+}
+
+/// O19. The order is beyond the cut, and is kept all the same.
+#[test]
+fn no_byte_goes_before_the_backup_has_the_order_and_a_restore_finishes_the_job() {
+    for is_topic in [false, true] {
+        let mut world = filled(&[3]);
+        world.hold_uploads(Lane(1));
+        world.run_for(SECOND);
+        append(&mut world, EAST, "people", 24..28);
+        if is_topic {
+            erase_topic(&mut world, "people")
+        } else {
+            erase_people_so_far(&mut world)
+        }
+        assert_waits_for(&mut world, "backup");
+        world.clear_filter();
+        restore(&mut world, EAST);
+        let left = call(&mut world, EAST, async |session| session.client().topics().await.unwrap().len());
+        assert!(if is_topic { left == 1 } else { survey(&mut world, EAST, "people").is_empty() });
+        await_erasure(&mut world, 0..28);
+        assert_eq!(survey(&mut world, EAST, "ledger").len(), LEDGER.len());
+    }
+}
+
+#[test]
+fn lanes_that_split_before_or_amid_an_erasure_are_all_purged() {
+    for is_amid in [false, true] {
+        let mut world = filled(&[3, 3]);
+        if !is_amid {
+            world.grow(4);
+        }
+        append(&mut world, WEST, "people", 24..32);
+        world.run_for(SECOND);
+        erase_people_so_far(&mut world);
+        world.grow(if is_amid { 4 } else { 6 });
+        append(&mut world, EAST, "people", LATER);
+        await_erasure(&mut world, 0..32);
+        assert_eq!(survey(&mut world, WEST, "people").len(), LATER.len());
+    }
+}
+
+#[test]
+fn a_region_that_joins_amid_an_erasure_or_after_it_keeps_none_of_it() {
+    for is_amid in [false, true] {
+        let mut world = fill(World::with_regions(1, shape(&[3, 3]), 1));
+        if is_amid {
+            world.set_bucket_fault(EAST, BucketFault::DOWN);
+        }
+        erase_people_so_far(&mut world);
+        append(&mut world, EAST, "people", LATER);
+        if !is_amid {
+            await_erasure(&mut world, PEOPLE);
+        }
+        world.add_region();
+        world.nodes_of(EAST).into_iter().for_each(|node| world.introduce_regions(node));
+        world.run_for(10 * SECOND);
+        world.set_bucket_fault(EAST, BucketFault::default());
+        await_erasure(&mut world, PEOPLE);
+        assert_eq!(survey(&mut world, WEST, "people"), survey(&mut world, EAST, "people"));
+        assert_eq!(survey(&mut world, WEST, "ledger").len(), LEDGER.len());
+    }
+}
+
+/// Among them are one that ends beyond the archive, and one that a repair has replaced.
+#[test]
+fn objects_that_no_search_leads_to_go_too_and_a_repeated_order_finds_those_that_were_put_back() {
+    let mut world = filled(&[3]);
+    let marked = Vec::from_iter(world.find_marks(PEOPLE).into_iter().filter(|it| it.contains('/')));
+    let (bytes, (folder, name)) =
+        (world.bucket().objects()[&marked[0]].clone(), marked[0].rsplit_once('/').unwrap());
+    let strays = [
+        format!("{}.draft", marked[0]),
+        format!("{folder}/{:020}-{}", 1 << 30, name.split_once('-').unwrap().1),
+    ];
+    let put_strays =
+        |world: &World| world.bucket().objects().extend(strays.clone().map(|it| (it, bytes.clone())));
+    world.harm_object(&marked[1], ObjectHarm::Cut);
+    world.run_for(10 * SECOND);
+    put_strays(&world);
+    let end = end_of_people(&mut world, EAST);
+    erase_people_before(&mut world, EAST, end.clone());
+    await_erasure(&mut world, PEOPLE);
+
+    put_strays(&world);
+    erase_people_before(&mut world, EAST, end);
+    await_erasure(&mut world, PEOPLE);
+    restore(&mut world, EAST);
+    assert_eq!(survey(&mut world, EAST, "ledger").len(), LEDGER.len());
+}
+
+#[test]
+fn an_atomic_entry_stays_on_its_other_shards_until_those_are_erased_too() {
+    let mut world = filled(&[3, 1]);
+    call(&mut world, EAST, async |session| {
+        let client = session.client();
+        let (people, ledger) = (client.topic("people").await.unwrap(), client.topic("ledger").await.unwrap());
+        for number in 0..8 {
+            let shards = [people.shard(number % 2).unwrap(), ledger.shard(number / 2 % 2).unwrap()];
+            let data = format!("{}{}", mark(300 + number as usize), " ".repeat(9000));
+            session.append_keyed(&client.new_key(), shards, data).await.unwrap();
+        }
+        session.join_group("mailer", &people, GroupOptions::default()).await.unwrap().leave().await;
+        let place = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
+        session.save_snapshot("addresses", &place, "state").await.unwrap();
+        let copies = session.find_copies(vec![(&people).into()], None).await.unwrap();
+        assert_eq!(copies.shards.unwrap(), ["ledger/0", "ledger/1"]);
+        assert_eq!((copies.groups, copies.snapshots), (vec!["mailer".into()], vec!["addresses".into()]));
+    });
+    erase_topic(&mut world, "people");
+    await_erasure(&mut world, PEOPLE);
+    assert_eq!(survey(&mut world, WEST, "ledger").len(), LEDGER.len() + 8);
+    erase_topic(&mut world, "ledger");
+    await_erasure(&mut world, 0..308);
+}
+
+#[test]
+fn status_names_a_bucket_that_keeps_versions_and_a_former_one() {
+    let mut world = filled(&[3]);
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    assert_eq!(world.status().erasure.unwrap().unreachable.len(), 1);
+    let former = world.server(world.nodes_of(EAST)[0]).unwrap().store().settings().bucket.clone().unwrap();
+    world.keep_versions();
+    world.change_settings(EAST, true, |it| it.bucket = Some("/copy".into())).unwrap();
+    assert!(waits(&world).iter().any(|it| it.contains("to rewrite its objects")));
+    await_erasure(&mut world, PEOPLE);
+    let said = world.status().to_string();
+    assert!(
+        said.contains("the old versions") && said.contains(&format!("the former bucket {former}")),
+        "{said}"
+    );
+}
+
+#[test]
+fn a_mistaken_order_changes_nothing() {
+    let mut world = filled(&[3]);
+    let end = end_of_people(&mut world, EAST);
+    call(&mut world, EAST, async move |session| {
+        let (client, mut beyond) = (session.client(), end.clone());
+        let (people, ledger) = (client.topic("people").await.unwrap(), client.topic("ledger").await.unwrap());
+        assert_eq!(session.erase([&people, &ledger], &end).await, Err(TrimError::OtherShards));
+        assert_eq!(session.erase([0; 0], &end).await, Err(TrimError::NoShards));
+        beyond.began[EAST] = Stamp::end_of(sennit_wire::Epoch(1 << 40));
+        assert!(session.erase([&people], &beyond).await.is_err());
+        assert!(
+            client.erase_topic("nobody").await.is_err() && client.erase_topic("_kafka.groups").await.is_err()
+        );
+    });
+    assert!(world.status().erasure.is_none());
+    assert_eq!(survey(&mut world, EAST, "people").len(), PEOPLE.len());
+}
