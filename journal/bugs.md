@@ -600,7 +600,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | **open** | A reader stopped for three seconds in a catch-up |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 | [4571](bug-4571-each-new-coordinator-renewed-a-dead-kafka-member.md) | medium | fixed | Each new coordinator renewed a dead Kafka member |
-| [4590](bug-4590-a-seed-expected-an-owner-to-know-of-others-appends.md) | low | fixed | A seed expected a name's owner to know of another region's appends |
+| [4590](bug-4590-a-seed-expected-an-owner-to-know-of-others-appends.md) | test | fixed | A seed expected a name's owner to know of another region's appends |
+| [4596](bug-4596-a-bookmark-in-the-first-bundle-went-to-the-bucket.md) | low | fixed | A read from a bookmark in the disk's first bundle went to the bucket |
 
 <!-- end -->
 

@@ -49,7 +49,9 @@ pub fn read_packed(read: &DiskRead, disk: &dyn Disk) -> Result<Answer, ReadFault
     }
     let mut rows = gathering.rows;
     match (rows.first().zip(rows.last()), passed) {
-        (Some((first, _)), _) if read.after_gap && first.first_index() <= spans[0].first => {
+        (Some((first, _)), _)
+            if read.after_gap && first.first_index() <= spans[0].first && !holds_the_start(first, query) =>
+        {
             return Ok(Answer::Missing);
         }
         // The last blocks had nothing for it, but the page must say that it covers them.
@@ -60,6 +62,11 @@ pub fn read_packed(read: &DiskRead, disk: &dyn Disk) -> Result<Answer, ReadFault
         _ => {}
     }
     Ok(query.answer_from(rows.iter()))
+}
+
+/// Whether the row's own entries show that no earlier record has one that the reader wants.
+fn holds_the_start(row: &Record, query: &Query) -> bool {
+    matches!(query.want, Want::Chunks(_)) && row.clock_before() <= query.seek.after
 }
 
 /// No row reaches the seek.
