@@ -42,6 +42,18 @@ One node in a debug build, with a quota of 400,000 bytes a second and a client's
 | HTTP, 10 appenders | 5.00 | 5.02 | 1.002 |
 | HTTP, one page | 6.98 | 6.95 | 1.000 |
 
+`access/a_flood_is_held_to_its_quota.py` floods one node at a quota of 2 MB a second, while another token appends one entry at a time. This is one run, in a debug build on a busy host.
+
+| Port | Appends: share of the quota | The other's p99 in ms, beside it; alone | Reads | The other's p99 |
+|---|--:|--:|--:|--:|
+| Native | 99% | 4.3; 6.0 | 98% | 4.7; 5.4 |
+| HTTP | 100% | 7.3; 6.4 | 99% | 9.0; 7.3 |
+| Kafka | 99% | 5.1; 6.0 | 101% | 8.8; 8.3 |
+
+On three nodes, `a_throttled_flood_outlives_faults.py` held appends for 30 s with a timeout of 6, through a kill, a raise and a split of lanes. Each was stored once, in order.
+
+**The cost to the main job,** on a quiet machine, in one pair of runs: `main` took 7.22 server cores before and 7.51 after, where three more runs of the earlier code took 7.23 to 7.53. `crowd` took 3.88 and 3.72. Neither scene has tokens.
+
 ## What is left
 
 - The simulator has no quotas, since they are in the node's sockets and not in `protocol`.

@@ -9,4 +9,6 @@ No append may fail, no lane may fail over, at most one in twenty may be sent aga
 
 **What it found.** [BUG-4532](bug-4532-atomic-appends-stormed-an-overloaded-region.md), at once.
 
+**Planted bugs.** With patches 4400 and 715 in one build, seeds 6 and 38 found the storm, and 7 and 23 the deadlock. Those are the first two of each kind that were tried.
+
 **A wrong guess.** The first check was that no lane moves at all. Five seeds failed it, and the one that was traced had only moved the epoch lane for balance. It now allows the balancer's moves, and no others.
