@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::Query;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use sennit::json::{EntryInput, TermsInput};
 use sennit::{AsEntry, BatchError, BatchKey, Session, ShardSet, Stamp, text};
 use sennit_gateway::Permit;
 use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer};
 
 use crate::append::{follow_region, read_up_to, reserve};
 use crate::binary::{self, BinaryEntry};
@@ -44,18 +44,17 @@ struct BatchQuery {
     repeated: Repeated,
 }
 
-#[derive(Serialize)]
-pub struct Appended {
-    stamps: Vec<StampText>,
-    context: String,
-}
-
-struct StampText(Stamp);
-
-impl Serialize for StampText {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&self.0)
+/// Neither a stamp nor a context has anything that JSON would escape.
+fn answer(stamps: &[Stamp], context: &str) -> Response {
+    let mut json = Vec::with_capacity(stamps.len() * 24 + context.len() + 32);
+    json.extend(br#"{"stamps":["#);
+    for (index, stamp) in stamps.iter().enumerate() {
+        json.extend_from_slice(if index == 0 { b"\"" } else { b",\"" });
+        binary::put_stamp(&mut json, *stamp);
+        json.push(b'"');
     }
+    json.extend(format!(r#"],"context":"{context}"}}"#).bytes());
+    ([(CONTENT_TYPE, "application/json")], json).into_response()
 }
 
 pub async fn append(
@@ -63,7 +62,7 @@ pub async fn append(
     uri: Uri,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Appended>, Problem> {
+) -> Result<Response, Problem> {
     let key = headers.get("idempotency-key");
     let attempt = async {
         let (caller, key) = (caller?, key.map(parse_key).transpose()?);
@@ -92,7 +91,7 @@ pub async fn append(
         let terms = terms.collect();
         batch.append(&entries, terms).await
     };
-    attempt.await.map(Json).map_err(|problem: Problem| problem.of_append(key.is_some()))
+    attempt.await.map_err(|problem: Problem| problem.of_append(key.is_some()))
 }
 
 /// All of a request but its entries.
@@ -108,7 +107,7 @@ struct Batch<'a> {
 type AllTerms = Vec<(usize, Box<TermsInput>)>;
 
 impl Batch<'_> {
-    async fn append(self, entries: &[impl AsEntry], terms: AllTerms) -> Result<Appended, Problem> {
+    async fn append(self, entries: &[impl AsEntry], terms: AllTerms) -> Result<Response, Problem> {
         let Self { caller, session, contexts, key, shards } = self;
         let _permit = reserve_terms(caller, &terms, shards.len())?;
         let (mut target, mut own_terms) = (Target::new(caller, shards), BTreeMap::new());
@@ -122,7 +121,7 @@ impl Batch<'_> {
         let outcomes = outcomes.map_err(|unsent| Problem::of_unsent(unsent, entries.len(), key.is_some()))?;
         let context = session.context().to_string();
         match BatchError::check(&outcomes) {
-            Ok(stamps) => Ok(Appended { stamps: stamps.into_iter().map(StampText).collect(), context }),
+            Ok(stamps) => Ok(answer(&stamps, &context)),
             Err(worst) => Err(Problem::of_batch(worst, &outcomes, context, key.is_some())),
         }
     }

@@ -5,13 +5,12 @@
 //! entry    any optional fields, and then its data
 //! ```
 
-use std::collections::BTreeMap;
-use std::io::Write;
 use std::time::SystemTime;
 
 use axum::http::{HeaderMap, HeaderName};
+use rustc_hash::FxHashMap;
 use sennit::json::{OtherKey, TermsInput};
-use sennit::{AsEntry, Client, Entry, Origin, RichEntry, Shard};
+use sennit::{AsEntry, Client, Entry, Origin, RichEntry, Shard, Stamp};
 
 pub const MEDIA_TYPE: &str = "application/vnd.sennit.fields";
 
@@ -39,8 +38,8 @@ pub const PROBLEM: u8 = 35;
 pub const BATCH: u8 = 36;
 pub const STANDING_BY: u8 = 37;
 
-/// A stream remembers this many names of shards. Atomic entries may bring it any number.
-const MAX_NAMES: usize = 1024;
+/// A stream remembers this many, which take about 20 KiB.
+const MAX_NAMES: usize = 200;
 
 /// The size of a field's kind and length.
 pub const PREFIX_BYTES: usize = 5;
@@ -140,35 +139,49 @@ fn put_field_with(out: &mut Vec<u8>, kind: u8, write: impl FnOnce(&mut Vec<u8>))
     out[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
 }
 
-/// Writes entries that were read. It remembers names, since the client gives those only under its lock.
+/// Appends a stamp as it is displayed, at a quarter of the cost.
+#[inline]
+pub fn put_stamp(out: &mut Vec<u8>, stamp: Stamp) {
+    let mut digits = itoa::Buffer::new();
+    for number in [stamp.epoch().0, stamp.tick(), stamp.lane().0.into(), stamp.origin().0.into()] {
+        out.extend_from_slice(digits.format(number).as_bytes());
+        out.push(b'.');
+    }
+    out.pop();
+}
+
+/// Writes entries that were read.
 #[derive(Default)]
 pub struct EntryWriter {
-    regions: BTreeMap<Origin, String>,
-    shards: BTreeMap<Shard, String>,
+    /// The fields that name an origin and one shard. The client gives names only under its lock.
+    names: FxHashMap<(Origin, Shard), Vec<u8>>,
+}
+
+fn put_names(out: &mut Vec<u8>, client: &Client, entry: &Entry) {
+    put_field(out, ORIGIN, client.region_name(entry.origin()).as_bytes());
+    let shards = Vec::from_iter(entry.shards().iter().map(|shard| client.shard_name(*shard)));
+    put_field(out, SHARDS, shards.join(",").as_bytes());
 }
 
 impl EntryWriter {
-    pub fn knows_names_of(&self, entry: &Entry) -> bool {
-        entry.shards().iter().all(|shard| self.shards.contains_key(shard))
-    }
-
+    /// The client must have learned the names of the entry's topics.
     pub fn write(&mut self, out: &mut Vec<u8>, client: &Client, entry: &Entry) {
-        if self.shards.len() > MAX_NAMES {
-            self.shards.clear();
-        }
-        put_field_with(out, STAMP, |out| write!(out, "{}", entry.stamp).expect("a vector takes all"));
+        put_field_with(out, STAMP, |out| put_stamp(out, entry.stamp));
         let time_ms = entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
         put_field(out, TIME, &(time_ms as i64).to_be_bytes());
-        let region = self.regions.entry(entry.origin()).or_insert_with(|| client.region_name(entry.origin()));
-        put_field(out, ORIGIN, region.as_bytes());
-        put_field_with(out, SHARDS, |out| {
-            for (place, &shard) in entry.shards().iter().enumerate() {
-                out.extend((place > 0).then_some(b','));
-                out.extend_from_slice(
-                    self.shards.entry(shard).or_insert_with(|| client.shard_name(shard)).as_bytes(),
-                );
-            }
-        });
+        match *entry.shards() {
+            [shard] => match self.names.get(&(entry.origin(), shard)) {
+                Some(names) => out.extend_from_slice(names),
+                None => {
+                    let start = out.len();
+                    put_names(out, client, entry);
+                    if self.names.len() < MAX_NAMES {
+                        self.names.insert((entry.origin(), shard), out[start..].into());
+                    }
+                }
+            },
+            _ => put_names(out, client, entry),
+        }
         if entry.starts_anew() {
             put_field(out, STARTS_ANEW, &[]);
         }
@@ -180,5 +193,19 @@ impl EntryWriter {
         }
         timestamp_ms.into_iter().for_each(|ms| put_field(out, TIMESTAMP, &ms.to_be_bytes()));
         put_field(out, if data.is_some() { DATA } else { NULL_DATA }, data.unwrap_or_default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stamp_is_written_as_it_is_displayed() {
+        for stamp in [Stamp::ZERO, "41.1250.3.1".parse().unwrap(), Stamp::MAX] {
+            let mut text = Vec::new();
+            put_stamp(&mut text, stamp);
+            assert_eq!(text, stamp.to_string().as_bytes());
+        }
     }
 }

@@ -44,7 +44,7 @@ pub const TEXT_EXPANSION: usize = 128;
 /// The memory that a request may take for each shard that it names, beyond those of one topic.
 const SHARD_BYTES: usize = 512;
 
-/// The memory of a follower that keeps up, or whose caller takes nothing: its connection, and its reader or two pieces.
+/// The memory of a follower that keeps up, or whose caller takes nothing: its connection, and its reader or its unsent pieces.
 pub const FOLLOWER_BYTES: usize = 160 << 10;
 /// It covers so many shards, and each further one adds this much.
 const FREE_FOLLOWED_SHARDS: usize = 64;

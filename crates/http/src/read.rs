@@ -29,7 +29,7 @@ const MAX_LAST_ENTRIES: u64 = 100_000;
 const PAGE_BYTES: usize = 4 << 20;
 
 /// A page is built in pieces, since one buffer would be copied as it grew, and into fresh memory.
-pub const PIECE_BYTES: usize = 64 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 
 /// JSON spells a control byte with six.
 const MAX_JSON_EXPANSION: usize = 6;
@@ -202,6 +202,8 @@ impl Source {
         if !keys.is_empty() {
             shards = session.client().narrow_to_keys(shards, &keys).await?;
         }
+        let named = Vec::from_iter(shards.iter().map(|set| set.range().0));
+        session.client().learn_names(&named).await?;
         Ok((Self { caller, session, shards, is_filtered }, start))
     }
 

@@ -16,6 +16,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use sennit_gateway::Permit;
 use sennit_transport::Socket;
+use sennit_wire::Principal;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -87,7 +88,7 @@ async fn serve_connection(
         let meter = caller.as_ref().map(|it| it.authorization().meter.clone()).unwrap_or_default();
         let (metering, request) = Metering::begin(meter, request);
         let handler = router.call(request);
-        let permit = &permit;
+        let (permit, standing) = (&permit, &standing);
         async move {
             metering.admit().await;
             let handler = async {
@@ -109,6 +110,8 @@ async fn serve_connection(
             let is_following = response.extensions().get::<stream::Following>().is_some();
             if is_following {
                 *permit.lock() = None;
+                // One entry may wake thousands of followers. They take turns apart, so no request waits behind them all.
+                standing.principal.lock().iter_mut().for_each(|it| *it = Principal(!it.0));
             }
             if is_stranger || is_following {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -37,7 +37,7 @@ pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub const STREAM_QUIET_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a binary stream's status waits for its reader to open. A later failure comes in its body.
 pub const STREAM_HEAD_TIMEOUT: Duration = Duration::from_secs(3);
-/// A stream counts as behind for this long after it opens, or fills a piece.
+/// A stream counts as behind for this long after it opens, or last had much ready.
 pub const STREAM_BEHIND_TIME: Duration = Duration::from_millis(200);
 /// How long a stream that is behind keeps its buffer, while others wait for one.
 pub const STREAM_TURN: Duration = Duration::from_secs(2);

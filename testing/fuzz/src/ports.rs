@@ -30,7 +30,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "door", share: 1, run: attack_door },
     Target { name: "http", share: 1, run: attack_http },
     Target { name: "query", share: 1, run: attack_queries },
-    Target { name: "batch", share: 1, run: attack_batches },
+    Target { name: "entries", share: 1, run: attack_batches },
 ];
 
 const INPUTS_PER_CASE: usize = 400;
@@ -222,7 +222,7 @@ fn attack_batches(_: &Samples, random: &mut Rng, tally: &mut Tally) {
         stream.write_all(&[&request.as_bytes()[..request.len() - body.len()], &body].concat()).ok();
         let answer = until_closed(stream);
         assert!(answer.starts_with(b"HTTP/1.1 ") && !answer.starts_with(b"HTTP/1.1 500"), "{body:?}");
-        tally.count(answer.starts_with(b"HTTP/1.1 200"));
+        tally.count(answer.starts_with(b"HTTP/1.1 200") || answer.starts_with(b"HTTP/1.1 409"));
     }
     victim.assert_unharmed();
 }

@@ -65,11 +65,6 @@ impl Writer {
         }
     }
 
-    /// If not, the client must first learn the names of its topics.
-    pub fn knows_names_of(&self, entry: &Entry) -> bool {
-        matches!(self, Self::Binary(writer) if writer.knows_names_of(entry))
-    }
-
     /// The reader must have just given the entry.
     pub fn entry(&mut self, out: &mut Vec<u8>, session: &Session, reader: &Reader, entry: &Entry) {
         match self {

@@ -4,7 +4,7 @@
 //!
 //! | A stream that | Has |
 //! |---|---|
-//! | Is behind: it has just opened, or has lately had more than a piece ready | A reader, and one of the node's *buffers*. It waits its turn for one. |
+//! | Is behind: it has just opened, or has lately had much ready | A reader, and one of the node's *buffers*. It waits its turn for one. |
 //! | Keeps up | A reader, which shares its client's subscriptions and has next to nothing in it |
 //! | Has a caller that takes nothing | No reader. It opens another at its bookmark. |
 //!
@@ -31,10 +31,16 @@ use self::form::{Mark, Writer};
 pub use self::shelf::Shelf;
 use self::shelf::Slot;
 use crate::problem::Problem;
-use crate::read::{PIECE_BYTES, Source, page_body, reserve_json};
+use crate::read::{Source, page_body, reserve_json};
 use crate::timeouts::{
     STREAM_BEHIND_TIME, STREAM_HEAD_TIMEOUT, STREAM_QUIET_INTERVAL, STREAM_TURN, TOKEN_CHECK_INTERVAL,
 };
+
+/// A piece ends with the entry that takes it to this size. A connection whose caller takes nothing holds up to three.
+const PIECE_BYTES: usize = 32 << 10;
+
+/// A stream is behind once it has sent this much, and its reader has had more ready all the while.
+const BEHIND_BYTES: usize = 64 << 10;
 
 /// On a response that holds its own permit for as long as its connection lasts.
 #[derive(Clone, Copy)]
@@ -213,14 +219,16 @@ impl Streamer {
 
     /// Makes a piece of this entry, and of those that are ready after it. None is the end.
     async fn fill(&mut self, mut open: Open, mut next: Option<Entry>) -> Result<Piece, Problem> {
-        let (mut bytes, mut entries, mut memory, mut mark) = (Vec::new(), 0, None, None);
+        let (mut entries, mut memory, mut mark) = (0, None, None);
+        let mut bytes = Vec::with_capacity(if self.run_bytes > 0 { 2 * PIECE_BYTES } else { 0 });
         loop {
             let Some(entry) = next else {
                 mark = Some(Mark::End);
                 break;
             };
             memory = reserve_json(&self.source.caller, entry.bytes()).await?;
-            if !self.writer.knows_names_of(&entry) {
+            // Only an atomic entry can be in a topic that the request did not name.
+            if entry.shards().len() > 1 {
                 self.source.session.client().learn_names(entry.shards()).await.ok();
             }
             self.writer.entry(&mut bytes, &self.source.session, &open.reader, &entry);
@@ -250,7 +258,7 @@ impl Streamer {
             }
             Extent::ToEnd | Extent::Forever => self.phase = Phase::Ended,
         }
-        if matches!(self.phase, Phase::Running) && self.may_keep(&mut open, self.run_bytes >= PIECE_BYTES) {
+        if matches!(self.phase, Phase::Running) && self.may_keep(&mut open, self.run_bytes >= BEHIND_BYTES) {
             self.slot.put(open);
         }
         Ok(piece)
@@ -290,7 +298,9 @@ impl Streamer {
         if let Some(place) = place {
             self.start = Start::Bookmark(place);
         }
-        Piece { bytes: page_body(bytes, memory), bookmark }
+        // It may wait for long, so it keeps no spare room. A large entry's permit allows for that.
+        let bytes = if memory.is_some() { page_body(bytes, memory) } else { Bytes::copy_from_slice(&bytes) };
+        Piece { bytes, bookmark }
     }
 }
 
