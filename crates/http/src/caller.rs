@@ -48,7 +48,7 @@ const SHARD_BYTES: usize = 512;
 pub const FOLLOWER_BYTES: usize = 160 << 10;
 /// It covers so many shards, and each further one adds this much.
 const FREE_FOLLOWED_SHARDS: usize = 64;
-const FOLLOWED_SHARD_BYTES: usize = 128;
+const FOLLOWED_SHARD_BYTES: usize = 64;
 
 /// An answer no longer than this waits for its caller without a permit. The limit on connections bounds those.
 const SMALL_ANSWER_BYTES: u64 = 256 << 10;

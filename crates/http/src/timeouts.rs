@@ -34,11 +34,11 @@ pub const CONSOLE_TAIL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often what a token holds is checked for having outlived it.
 pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A stream that has had nothing to send for this long shows that its node is alive.
-pub const STREAM_QUIET_INTERVAL: Duration = Duration::from_secs(4);
+pub const STREAM_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a binary stream's status waits for its reader to open. A later failure comes in its body.
 pub const STREAM_HEAD_TIMEOUT: Duration = Duration::from_secs(3);
-/// A stream counts as behind for this long after it opens, or last had much ready.
-pub const STREAM_BEHIND_TIME: Duration = Duration::from_millis(200);
+/// A stream whose reader holds little, and has had nothing for this long, needs no buffer.
+pub const STREAM_QUIET_TIME: Duration = Duration::from_millis(60);
 /// How long a stream that is behind keeps its buffer, while others wait for one.
 pub const STREAM_TURN: Duration = Duration::from_secs(2);
 /// A stream whose caller has taken nothing for this long loses its reader.

@@ -4,7 +4,7 @@
 //!
 //! | A stream that | Has |
 //! |---|---|
-//! | Is behind: it has just opened, or has lately had much ready | A reader, and one of the node's *buffers*. It waits its turn for one. |
+//! | Is behind: its reader holds much, or has much to fetch | A reader, and one of the node's *buffers*. It waits its turn for one. |
 //! | Keeps up | A reader, which shares its client's subscriptions and has next to nothing in it |
 //! | Has a caller that takes nothing | No reader. It opens another at its bookmark. |
 //!
@@ -15,6 +15,7 @@ mod shelf;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Instant;
 
 use axum::body::{Body, Bytes};
@@ -33,14 +34,14 @@ use self::shelf::Slot;
 use crate::problem::Problem;
 use crate::read::{Source, page_body, reserve_json};
 use crate::timeouts::{
-    STREAM_BEHIND_TIME, STREAM_HEAD_TIMEOUT, STREAM_QUIET_INTERVAL, STREAM_TURN, TOKEN_CHECK_INTERVAL,
+    STREAM_HEAD_TIMEOUT, STREAM_HEARTBEAT_INTERVAL, STREAM_QUIET_TIME, STREAM_TURN, TOKEN_CHECK_INTERVAL,
 };
 
 /// A piece ends with the entry that takes it to this size. A connection whose caller takes nothing holds up to three.
 const PIECE_BYTES: usize = 32 << 10;
 
-/// A stream is behind once it has sent this much, and its reader has had more ready all the while.
-const BEHIND_BYTES: usize = 64 << 10;
+/// A reader may hold this much without a buffer.
+const BEHIND_BYTES: usize = 48 << 10;
 
 /// On a response that holds its own permit for as long as its connection lasts.
 #[derive(Clone, Copy)]
@@ -68,14 +69,14 @@ pub struct Request {
 struct Open {
     reader: Reader,
     buffer: Option<Buffer>,
+    /// The reader may be behind, but has had nothing for a while. A node does not hurry to say that there is no more.
+    is_quiet: bool,
 }
 
 /// Leave to fetch ahead.
 struct Buffer {
     _permit: Permit,
     since: Instant,
-    /// When the stream was last seen to be behind.
-    needed_at: Instant,
 }
 
 /// Whole entries, and then a bookmark from which their stream goes on.
@@ -94,8 +95,6 @@ struct Streamer {
     /// The reader is here between pieces.
     slot: Slot,
     phase: Phase,
-    /// What it has sent since its reader last had nothing ready.
-    run_bytes: usize,
     _permit: Option<Permit>,
 }
 
@@ -117,7 +116,6 @@ pub async fn respond(request: Request) -> Result<Response, Problem> {
         slot: source.caller.state.shelf.slot(),
         writer: Writer::new(form),
         phase: Phase::Starting,
-        run_bytes: 0,
         source,
         start,
         extent,
@@ -136,7 +134,7 @@ pub async fn respond(request: Request) -> Result<Response, Problem> {
     });
     let rest = stream::unfold(Some((pieces, bookmark)), move |state| async move {
         let (mut pieces, bookmark) = state?;
-        Some(match timeout(STREAM_QUIET_INTERVAL, pieces.next()).await {
+        Some(match timeout(STREAM_HEARTBEAT_INTERVAL, pieces.next()).await {
             Ok(Some(Ok(piece))) => (piece.bytes, Some((pieces, piece.bookmark))),
             Ok(Some(Err(problem))) => (form.problem(&problem), None),
             Ok(None) => return None,
@@ -176,12 +174,9 @@ impl Streamer {
 
     async fn open(&mut self) -> Result<Open, Problem> {
         let caller = &self.source.caller;
-        let buffer = match self.start {
-            Start::End => None,
-            _ => Some(Buffer::new(caller.state.stream_buffers.acquire(&caller.holder, 1).await)),
-        };
+        let buffer = Some(Buffer::new(caller.state.stream_buffers.acquire(&caller.holder, 1).await));
         let until = if self.extent == Extent::Forever { Until::Forever } else { Until::End };
-        Ok(Open { reader: self.source.open(self.start.clone(), until).await?, buffer })
+        Ok(Open { reader: self.source.open(self.start.clone(), until).await?, buffer, is_quiet: false })
     }
 
     /// None if the node is leaving.
@@ -202,16 +197,27 @@ impl Streamer {
                     opened => opened?,
                 },
             };
-            let wait = if current.buffer.is_some() { STREAM_BEHIND_TIME } else { TOKEN_CHECK_INTERVAL };
-            let next = timeout(wait, current.reader.next()).await;
+            let wait = if current.buffer.is_some() { STREAM_QUIET_TIME } else { TOKEN_CHECK_INTERVAL };
+            // A reader takes in its pages as it is polled, so each poll may be the one that puts it behind.
+            let has_output = poll_fn(|cx| match current.reader.poll_output(cx) {
+                Poll::Pending if self.may_keep(&mut current) => Poll::Pending,
+                progress => Poll::Ready(progress.is_ready()),
+            });
+            let has_output = timeout(wait, has_output).await;
             let caller = &self.source.caller;
             if !caller.state.host.is_valid(&caller.authorization().fingerprint) {
                 return Err(Problem::unauthenticated());
             }
-            match next {
-                Err(_) => current.buffer = None,
-                Ok(Some(Err(error))) if error.is_retryable() && self.extent != Extent::ToEnd => {}
-                Ok(first) => return self.fill(current, first.transpose()?).await.map(Some),
+            match has_output {
+                Err(_) => current.is_quiet = true,
+                Ok(false) => {
+                    self.note_place(current.reader.bookmark());
+                    continue;
+                }
+                Ok(true) => match current.reader.next().await {
+                    Some(Err(error)) if error.is_retryable() && self.extent != Extent::ToEnd => {}
+                    first => return self.fill(current, first.transpose()?).await.map(Some),
+                },
             }
             open = Some(current);
         }
@@ -219,8 +225,9 @@ impl Streamer {
 
     /// Makes a piece of this entry, and of those that are ready after it. None is the end.
     async fn fill(&mut self, mut open: Open, mut next: Option<Entry>) -> Result<Piece, Problem> {
+        open.is_quiet = false;
         let (mut entries, mut memory, mut mark) = (0, None, None);
-        let mut bytes = Vec::with_capacity(if self.run_bytes > 0 { 2 * PIECE_BYTES } else { 0 });
+        let mut bytes = Vec::with_capacity(if open.buffer.is_some() { 2 * PIECE_BYTES } else { 0 });
         loop {
             let Some(entry) = next else {
                 mark = Some(Mark::End);
@@ -247,8 +254,6 @@ impl Streamer {
                 None => break,
             };
         }
-        let has_more = mark.is_none() && poll_fn(|cx| open.reader.poll_output(cx)).now_or_never().is_some();
-        self.run_bytes = if has_more { self.run_bytes + bytes.len() } else { 0 };
         let piece = self.finish(bytes, mark, Some(open.reader.bookmark()), memory);
         match self.extent {
             _ if mark.is_none() => {}
@@ -258,31 +263,30 @@ impl Streamer {
             }
             Extent::ToEnd | Extent::Forever => self.phase = Phase::Ended,
         }
-        if matches!(self.phase, Phase::Running) && self.may_keep(&mut open, self.run_bytes >= BEHIND_BYTES) {
+        if matches!(self.phase, Phase::Running) && self.may_keep(&mut open) {
             self.slot.put(open);
         }
         Ok(piece)
     }
 
     /// Takes, keeps or gives up a buffer. Returns false if the reader must wait for one, and so be closed.
-    fn may_keep(&self, open: &mut Open, is_behind: bool) -> bool {
+    fn may_keep(&self, open: &mut Open) -> bool {
         let caller = &self.source.caller;
         let pool = &caller.state.stream_buffers;
-        match &mut open.buffer {
-            Some(buffer) if is_behind => {
-                buffer.needed_at = Instant::now();
-                buffer.since.elapsed() < STREAM_TURN || !pool.has_waiters()
-            }
-            None if is_behind => {
-                // Others may be waiting for the next one that is free.
-                let permit = (!pool.has_waiters()).then(|| pool.try_acquire(&caller.holder, 1));
-                open.buffer = permit.flatten().map(Buffer::new);
-                open.buffer.is_some()
-            }
-            buffer => {
-                buffer.take_if(|it| it.needed_at.elapsed() >= STREAM_BEHIND_TIME);
-                true
-            }
+        let may_be_behind = open.reader.may_be_behind();
+        open.is_quiet &= may_be_behind;
+        if (open.is_quiet || !may_be_behind) && !open.reader.holds_more_than(BEHIND_BYTES) {
+            open.buffer = None;
+            return true;
+        } else if open.buffer.is_none() && !pool.has_waiters() {
+            open.buffer = pool.try_acquire(&caller.holder, 1).map(Buffer::new);
+        }
+        open.buffer.as_ref().is_some_and(|buffer| !pool.has_waiters() || buffer.since.elapsed() < STREAM_TURN)
+    }
+
+    fn note_place(&mut self, place: Bookmark) {
+        if !place.is_from_oldest {
+            self.start = Start::Bookmark(place);
         }
     }
 
@@ -295,9 +299,7 @@ impl Streamer {
     ) -> Piece {
         let bookmark = place.as_ref().map_or_else(String::new, Bookmark::to_string);
         self.writer.finish(&mut bytes, &self.source.session, mark, &bookmark);
-        if let Some(place) = place {
-            self.start = Start::Bookmark(place);
-        }
+        place.into_iter().for_each(|place| self.note_place(place));
         // It may wait for long, so it keeps no spare room. A large entry's permit allows for that.
         let bytes = if memory.is_some() { page_body(bytes, memory) } else { Bytes::copy_from_slice(&bytes) };
         Piece { bytes, bookmark }
@@ -306,7 +308,6 @@ impl Streamer {
 
 impl Buffer {
     fn new(permit: Permit) -> Self {
-        let now = Instant::now();
-        Self { _permit: permit, since: now, needed_at: now }
+        Self { _permit: permit, since: Instant::now() }
     }
 }

@@ -109,6 +109,10 @@ pub struct Cursor {
     membership: Membership,
     /// Its last page reached the stream's end.
     is_at_end: bool,
+    /// The client's count of overrun members, when it last joined a feed.
+    overruns: u64,
+    /// It has lost its feed, perhaps for not keeping up, and has had no page since.
+    may_be_overrun: bool,
     in_the_way_since: Option<Time>,
     /// When the last page came, and how long the replica had held it back.
     paged_at: Time,
@@ -152,6 +156,8 @@ impl Cursor {
             lease: None,
             membership: Membership::default(),
             is_at_end: false,
+            overruns: 0,
+            may_be_overrun: false,
             in_the_way_since: None,
             paged_at: Time::default(),
             linger: Duration::ZERO,
@@ -251,6 +257,11 @@ impl Cursor {
             && has_nothing_to_say
     }
 
+    /// Whether its stream may have much that it has yet to fetch.
+    pub fn may_be_behind(&self) -> bool {
+        !self.is_at_end || self.may_be_overrun
+    }
+
     pub fn is_in_the_way(&self) -> bool {
         self.need > self.watermark
     }
@@ -260,7 +271,7 @@ impl Cursor {
     }
 
     pub fn accept(&mut self, now: Time, node: NodeId, page: Page, decoded: Option<DecodedPage>) {
-        (self.has_answered, self.is_at_end) = (true, page.at_end);
+        (self.has_answered, self.is_at_end, self.may_be_overrun) = (true, page.at_end, false);
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.received.record(now, page.plain_bytes() as u64);
         self.scanned_bytes += page.plain_bytes() as u64;
@@ -363,6 +374,7 @@ impl Cursor {
                 self.limit_bytes / 2,
                 ctx.view,
             );
+            self.overruns = ctx.calls.subscriptions.overruns;
             self.membership.phase = Phase::Joining { has_hurried: false };
         }
         if self.membership.phase == Phase::Alone {
@@ -377,6 +389,7 @@ impl Cursor {
             (Phase::Joined, Standing::Covered) => {}
             (Phase::Joined, _) | (_, Standing::Dropped) => {
                 ctx.calls.subscriptions.leave(self.call);
+                self.may_be_overrun = ctx.calls.subscriptions.overruns > self.overruns;
                 self.membership.end(ctx.now);
                 ctx.wake_at(self.membership.may_join_at());
             }

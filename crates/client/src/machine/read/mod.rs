@@ -107,6 +107,21 @@ impl ReaderCore {
         self.pass.is_start_unknown()
     }
 
+    /// Whether it holds more than so many bytes of entries.
+    pub fn holds_more_than(&self, bytes: usize) -> bool {
+        let Pass { merge, ready, lead, .. } = &self.pass;
+        let buffered = merge.local.iter().chain(&merge.remote).map(|cursor| cursor.buffer.bytes());
+        let mut sizes = buffered.chain(ready.iter().map(|entry| entry.bytes() + size_of::<Entry>()));
+        lead.as_ref().is_some_and(|lead| lead.is_full(bytes))
+            || sizes.try_fold(bytes, usize::checked_sub).is_none()
+    }
+
+    /// Whether it has yet to hear that it is at the end of its streams.
+    pub fn may_be_behind(&self) -> bool {
+        let Pass { merge, needs_reopening, .. } = &self.pass;
+        *needs_reopening || merge.local.iter().chain(&merge.remote).any(|cursor| cursor.may_be_behind())
+    }
+
     /// Goes on from the bookmark, whether or not it had ended. [`Until::End`] is the end as of its next poll.
     pub fn resume(&mut self, until: Until) {
         self.pass.resume(until);

@@ -35,6 +35,8 @@ pub struct Subscriptions {
     seed: u64,
     /// The readers to wake.
     pub woken: Vec<Mailbox>,
+    /// How many members have been dropped because too much had gathered for them.
+    pub overruns: u64,
 }
 
 struct Feed {
@@ -98,6 +100,7 @@ impl Subscriptions {
             is_spread: false,
             seed,
             woken: Vec::new(),
+            overruns: 0,
         }
     }
 
@@ -286,6 +289,7 @@ impl Subscriptions {
             let feed = self.feeds.get(&stream).filter(|feed| feed.node == node);
             for call in feed.map(|feed| feed.wanted.naming(&selection)).unwrap_or_default() {
                 self.woken.extend(self.members.get(&call).map(|member| member.mailbox));
+                self.overruns += 1;
                 self.leave(call);
             }
         }
@@ -355,6 +359,7 @@ impl Subscriptions {
                 self.woken.push(member.mailbox);
             }
         }
+        self.overruns += overrun.len() as u64;
         overrun.into_iter().for_each(|call| self.leave(call));
         Ok(())
     }
