@@ -27,3 +27,27 @@ The first draft took that for granted. But a node whose client has yet to see th
 For as long as a key from before a raise is in use, each batch spends a round trip on the old cut.
 
 A key for each lane that a batch touches still counts against `max_keys`. One token has room for 13,000 a second, which is 800 batches over 16 lanes.
+
+## Measured
+
+A driver in Go shared four busy cores with one node, whose log was in memory. Entries had uneven keys and 200 bytes, in batches of 2,000 over 16 shards. These are the HTTP threads' CPU microseconds for each entry, in a release build without LTO.
+The rows above the blank one were taken together, while the machine was slower.
+
+| | µs |
+|---|--:|
+| Append: JSON under a plain key | 2.18 |
+| JSON under a numbered key, which needs no SHA-256 | 1.70 |
+| Binary under a plain key | 1.65 |
+| Binary under a numbered key | 1.15 |
+| Read: pages of JSON, each with a new reader | 2.29 |
+| A binary stream | 1.12, 1.14 |
+| | |
+| Append, as above | 0.82, 0.86 |
+| With stamps written by `itoa` | 0.80, 0.73 |
+| Read, as above | 1.03, 1.03 |
+| With that, and one lookup for an entry's names | 0.85, 0.75 |
+
+Two connections then appended 330,000 a second, and one read a million. What is left is flat: copies take a tenth of an append, and the SDK's merge most of a read.
+
+On three nodes, the median lone append took 0.84 and 1.02 ms from Rust. As a batch of one under a numbered key it took 1.09 and 1.11 ms with a context, and 1.46 and 1.59 ms with the barrier.
+In a slower run that batch took 2.1 ms, against 3.9 ms under a plain key, and 4.5 ms for a keyed `/v1/append`, which needs the key's lane too.
