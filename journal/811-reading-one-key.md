@@ -35,7 +35,8 @@ A follower by key has a read of its own, since a subscription brings every key. 
 There is no index. The search for the last entries already stepped back in growing stretches, and now counts only matches. It grew by 16 times when it found nothing, and a stretch is read from its old end,
 so it could pass the limit on the way to an entry well within it. By key it only doubles.
 
-After a lull, a step that has grown over empty records takes in a whole burst: a key in the last batch cost the node 48 ms. So a stretch is given up for its later half once it has twice the bytes of all before it.
+After a lull, a step that has grown over empty records takes in a whole burst: a key in the last batch cost the node 48 ms. That is still so.
+Giving a stretch up for its later half, once it had twice the bytes of all before it, was tried and reverted. It still read 10 MB of a burst of 20 MB, probably because each try has a window in flight.
 A key that was never written took 30 to 40 ms of the node's time for a shard of 8 MB, on a busy machine. It is no longer read a second time, from the beginning.
 
 An index of each key's last stamp would make that one read. It would be state in every lane, for every key, through splits and trims. It belongs with compaction by key.

@@ -275,34 +275,3 @@ fn an_older_transfer_stops_a_read_by_key_and_its_repeat_is_still_recognized() {
         assert_eq!(whole, Err(ReadError::UnrecordedKeys(stamp)));
     });
 }
-
-#[test]
-fn the_latest_entry_before_a_lull_is_found_without_reading_the_burst_that_it_ended() {
-    let mut world = World::healthy(Shape::of(&[3], 1, 1));
-    let process = world.new_process(EAST);
-    let (topic, last) = run(&mut world, &process, async |client| {
-        let (topic, session) = (client.create_topic("ledger", 1).await.unwrap(), client.session());
-        for _ in 0..100 {
-            session.append_batch(None, [&topic], &vec![[7; 10_000]; 20]).await.unwrap();
-        }
-        (topic.clone(), session.append(topic.key("ann"), "last").await.unwrap())
-    });
-    let scanned = Rc::new(Cell::new(0));
-    let count = scanned.clone();
-    world.watch(move |it| {
-        if let Some(Response::Read { answer: ReadAnswer::Page(page), .. }) = it.response() {
-            count.set(count.get() + page.plain_bytes());
-        }
-    });
-    for _ in 0..3 {
-        let topic = topic.clone();
-        run(&mut world, &process, async move |client| {
-            for _ in 0..200 {
-                client.session().append(0, "another shard of the lane").await.unwrap();
-            }
-            assert_eq!(client.session().latest(topic.key("ann")).await.unwrap().unwrap().stamp, last);
-        });
-        let bytes = scanned.take();
-        assert!(bytes < 100 * 20 * 10_000 / 3, "it read {bytes} bytes");
-    }
-}

@@ -27,7 +27,6 @@ const FIRST_STEP: Index = 4;
 const MAX_GROWTH: u64 = 16;
 
 /// A search by key cannot tell how near it is. So once it has looked through this much, each step is only twice the last.
-/// A stretch is given up for its later half if it has this much more than twice all before it, as one may after a lull.
 const CHEAP_SEARCH_BYTES: u64 = 256 << 10;
 
 /// A stretch is given up for its later half once this much of it has been read, and is known to precede the start.
@@ -289,9 +288,8 @@ pub struct LastSearch {
     step: Index,
     /// Some stretch reached into what is trimmed or lost, or far beyond the wanted entries, so steps now only shorten.
     has_overshot: bool,
-    /// What the stretches that were read to their ends came to, and those that were given up.
+    /// What the stretches that were read to their ends came to.
     scanned_bytes: u64,
-    wasted_bytes: u64,
     /// No entry that counts is between `counted` and this place.
     found_from: PerOrigin<Stamp>,
     stretch: Option<TailWindow>,
@@ -331,7 +329,6 @@ impl LastSearch {
             step,
             has_overshot: false,
             scanned_bytes: 0,
-            wasted_bytes: 0,
             found_from: place_of(&end, ctx.view.origin),
             stretch: None,
         }
@@ -367,16 +364,12 @@ impl LastSearch {
         let outcome = stretch.read(ctx, self.wanted, has_progressed);
         let stretch_bytes: u64 = stretch.reader.merge.cursors().map(|it| it.scanned_bytes).sum();
         let (is_by_key, limit_bytes) = (!self.scope.1.is_empty(), ctx.view.tuning.key_search_bytes);
-        if is_by_key && self.scanned_bytes + self.wasted_bytes + stretch_bytes > limit_bytes {
+        if is_by_key && self.scanned_bytes + stretch_bytes > limit_bytes {
             return Err(ReadError::TooFarBack { limit_bytes });
         }
-        let has_surplus = stretch.surplus_bytes > MAX_SURPLUS_BYTES;
-        let is_too_long = is_by_key && stretch_bytes > 2 * self.scanned_bytes + CHEAP_SEARCH_BYTES;
-        if outcome.is_none() && self.step > 1 && (has_surplus || is_too_long) {
+        if outcome.is_none() && self.step > 1 && stretch.surplus_bytes > MAX_SURPLUS_BYTES {
             ctx.cancel_all();
-            (self.stretch, self.step) = (None, self.step / 2);
-            self.has_overshot |= has_surplus;
-            self.wasted_bytes += stretch_bytes;
+            (self.stretch, self.step, self.has_overshot) = (None, self.step / 2, true);
             self.ask_afresh(ctx);
         }
         let Some(outcome) = outcome else { return Ok(None) };
@@ -398,17 +391,11 @@ impl LastSearch {
                 (self.wanted, self.counted) = (self.wanted - found, from);
                 self.index = self.index.map(|index| index.saturating_sub(self.step));
                 let growth = match is_by_key {
-                    true if self.scanned_bytes + self.wasted_bytes < CHEAP_SEARCH_BYTES => 4,
+                    true if self.scanned_bytes < CHEAP_SEARCH_BYTES => 4,
                     true => 2,
                     false => (self.wanted / found.max(1)).clamp(2, MAX_GROWTH),
                 };
-                // It is closing in on the end of a lull.
-                let is_closing_in = is_by_key && self.wasted_bytes > 0 && self.scanned_bytes == 0;
-                self.step = if self.has_overshot || is_closing_in {
-                    self.step
-                } else {
-                    self.step.saturating_mul(growth)
-                };
+                self.step = if self.has_overshot { self.step } else { self.step.saturating_mul(growth) };
             }
             Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) if self.step > 1 => {
                 (self.step, self.has_overshot) = (self.step / 2, true)
