@@ -274,11 +274,13 @@ impl FindTrimmed {
             self.lane_count = ctx.view.layout.lane_count();
             // Whoever saves a snapshot chooses its ranges, so they may have far more shards than exist.
             let shards = self.trimmed.shards.iter().flat_map(|(first, last)| first.0..=last.0);
-            let shards = Vec::from_iter(shards.take(MAX_SHARDS_TO_FIND + 1).map(|it| Shard(it).into()));
+            let mut shards = Vec::from_iter(shards.take(MAX_SHARDS_TO_FIND + 1).map(Shard));
             if shards.len() > MAX_SHARDS_TO_FIND {
                 return Err(ReadError::TooManyShards);
             }
-            self.lanes = Scope(shards, sennit_wire::KeyFilter::NONE).lanes(ctx.view)?;
+            shards.sort_unstable();
+            shards.dedup();
+            self.lanes = Scope::lanes_of(ctx.view, shards)?;
         }
         let Some(cutoffs) = self.find.poll(ctx, &self.lanes)? else { return Ok(None) };
         skip_cutoffs(&mut self.trimmed, cutoffs);

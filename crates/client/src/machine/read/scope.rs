@@ -88,7 +88,12 @@ impl Scope {
     }
 
     pub fn lanes(&self, view: &View) -> Result<Vec<(Lane, Selection)>, ReadError> {
-        let (shards, layout) = (self.shards(view.origins), view.layout);
+        Self::lanes_of(view, self.shards(view.origins))
+    }
+
+    /// The shards must be ascending. A list of them takes an eighth of the memory of a scope.
+    pub fn lanes_of(view: &View, shards: Vec<Shard>) -> Result<Vec<(Lane, Selection)>, ReadError> {
+        let layout = view.layout;
         shards.iter().rev().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
         match select(layout, shards.into_iter()) {
             lanes if lanes.is_empty() => Err(ReadError::NoShards),
