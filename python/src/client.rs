@@ -218,7 +218,14 @@ impl Session {
         })
     }
 
-    fn read(&self, shards: Shards, start: Option<&str>, last: Option<i64>, follow: bool, only: bool) -> PyResult<Task> {
+    fn read(
+        &self,
+        shards: Shards,
+        start: Option<&str>,
+        last: Option<i64>,
+        follow: bool,
+        only: bool,
+    ) -> PyResult<Task> {
         let start = match (start, last.map(u64::try_from)) {
             (start, None) => start
                 .unwrap_or("beginning")
