@@ -24,6 +24,20 @@ One mistaken entry fails its whole request. The client sends those before it aga
 
 Java's own body stream has no timeout for a read, so a frozen node would hold a reader for ever. `Body` is a subscriber with one.
 
+## Speed
+
+`clients/tests/speed.py`, one run on the 32-core machine, beside a disk test that took 8 cores. One region of three nodes in memory, 2 million entries of 200 random bytes, 64 shards.
+
+| | Appends a second | Reads a second | A lone append, p50 |
+|---|--:|--:|--:|
+| Go | 496,000 | 1,078,000 | 1.17 ms |
+| Java | 378,000 | 1,027,000 | 2.20 ms |
+| Rust, at 200 a second | | | 1.0 ms |
+| The target | 200,000 | 500,000 | 1 ms over Rust |
+
+Java's lone append missed by 0.2 ms. Its first 2,500 are slow while the JIT warms up, and `HttpClient` hands each request among its pool's threads.
+Running those tasks in place took the median of the first 2,500 from 4.1 and 4.3 ms to 2.4 and 2.0, and of later ones from 2.2 and 1.9 to 1.7 and 1.9. Those runs were on busy cores, with a debug server.
+
 ## Size
 
 Go has about 1,300 lines and Java 1,700, with their comments. The aim was 1,000 each.

@@ -73,7 +73,9 @@ public final class SennitClient implements AutoCloseable {
   /** How to reach one region. */
   public static final class Builder {
     private final List<String> nodes;
-    private final HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    /** Nothing that it runs ever blocks, and its own pool would hand each request from thread to thread several times. */
+    private final HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
+
     private String token;
     private Duration timeout = Duration.ofSeconds(30);
     private boolean onlyGivenNodes;
