@@ -28,6 +28,8 @@ pub enum Repeats {
     Known(u64),
     /// The commit has no bookmark, so nothing says which they are.
     Unknown,
+    /// Its bookmark is [provisional](super::stored::Provisional), and the region that made it can still find the true one.
+    Pending,
 }
 
 /// What one consumer may be told.
@@ -65,6 +67,13 @@ impl<'a> Policy<'a> {
             Repeats::Known(count) if count == 0 || self.is_filtered => return None,
             Repeats::Known(count) => {
                 (count.to_string(), format!("set client.id=_group.{group} to leave them out"))
+            }
+            Repeats::Pending => {
+                let reason = format!(
+                    "the group {group} waits for the region of its last commit to find that commit's place; to have it try \
+                     again, describe the group there, or accept repeats with `sennit group move {group} --kafka --force`"
+                );
+                return Some(Failure::new(super::offsets::ASK_AGAIN, reason));
             }
             Repeats::Unknown => {
                 ("its".into(), "set its offsets with `kafka-consumer-groups --reset-offsets`".into())

@@ -22,6 +22,8 @@ const OVERHEAD_BYTES: usize = 128;
 /// No count gets this far by itself.
 const MAX_COUNT: u64 = 1 << 62;
 const DELETED: u64 = i64::MIN as u64;
+/// It begins an encoded [`Provisional`], and no bookmark: whatever a cluster's id takes of it, no count is that long.
+const PROVISIONAL_MARK: [u8; 20] = [0xff; 20];
 const BUSY: u64 = u64::MAX;
 
 #[derive(Wire)]
@@ -88,7 +90,24 @@ pub struct Commit {
     pub metadata: String,
     /// The same place for any region, encoded. None if the partition had no such offset. It has `delivered` stamps only
     /// if it [may be ahead](Self::may_be_ahead) of the offset.
+    /// It may be [provisional](Provisional).
     pub bookmark: Option<Bytes>,
+}
+
+/// Stands in for a bookmark that is slow to find. The commit is logged again with the true one, under the same version.
+#[derive(Clone, Debug, Wire)]
+pub struct Provisional {
+    /// The offset that a search has since found this bookmark for, or 0. It is never beyond the commit's, and so skips nothing.
+    pub offset: u64,
+    /// Whether the true bookmark must cover all that this one does, since the consumer's fetches leave that out.
+    pub is_filtered: bool,
+    pub bookmark: Bookmark,
+}
+
+impl Provisional {
+    pub fn encoded(&self) -> Bytes {
+        [&PROVISIONAL_MARK[..], &self.to_bytes()].concat().into()
+    }
 }
 
 impl Record {
@@ -162,7 +181,9 @@ impl Stored {
             self.activity = other.activity;
         }
         for (partition, new) in other.commits {
-            if self.commits.get(&partition).is_none_or(|(known, _)| *known < new.0) {
+            if self.commits.get(&partition).is_none_or(|(version, known)| {
+                *version < new.0 || *version == new.0 && known.exact_up_to() < new.1.exact_up_to()
+            }) {
                 self.commits.insert(partition, new);
             }
         }
@@ -210,7 +231,17 @@ impl Commit {
     }
 
     pub fn decode_bookmark(&self) -> Option<Bookmark> {
-        Bookmark::from_bytes(self.bookmark.clone()?).ok()
+        self.provisional().map(|it| it.bookmark).or_else(|| Bookmark::from_bytes(self.bookmark.clone()?).ok())
+    }
+
+    pub fn provisional(&self) -> Option<Provisional> {
+        let encoded = self.bookmark.as_ref().filter(|it| it.starts_with(&PROVISIONAL_MARK))?;
+        Provisional::from_bytes(encoded.slice(PROVISIONAL_MARK.len()..)).ok()
+    }
+
+    /// Of two forms of one commit, the higher wins.
+    fn exact_up_to(&self) -> u64 {
+        self.provisional().map_or(u64::MAX, |it| it.offset)
     }
 
     /// Whether the bookmark may also cover records beyond the offset, which the group had in another region.
