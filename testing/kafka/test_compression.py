@@ -2,6 +2,7 @@
 
 import gzip
 import random
+import ssl
 import struct
 
 import pytest
@@ -12,8 +13,9 @@ from clients import CONFLUENT, Record
 from conftest import BINARY
 from members import new_name, poll_until
 from test_producers import under_epoch
-from wire import API_VERSIONS, FETCH, GZIP, Connection, batch, one_topic
+from wire import API_VERSIONS, FETCH, GZIP, Connection, batch, one_topic, text
 
+SASL_HANDSHAKE, SASL_AUTHENTICATE = 17, 36
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
 ORDERS = [b'{"order": %d, "state": "placed", "currency": "EUR", "note": "leave it by the door"}' % it for it in range(3000)]
 pytestmark = pytest.mark.skipif(not BINARY, reason="Kafka sends each producer's batch as it is")
@@ -28,7 +30,15 @@ def create(cluster, configs: dict[str, str]) -> str:
 def first_codec(address: str, topic: str, software: bytes = b"librdkafka", version: int = 10) -> str | None:
     """Of the first batch that a fetch gives, if it gives one."""
     broker = Connection(address)
+    name_software(broker, software)
+    return codec_fetched(broker, topic, version)
+
+
+def name_software(broker: Connection, software: bytes) -> None:
     broker.call(API_VERSIONS, 3, bytes([0, len(software) + 1]) + software + b"\x021\0")
+
+
+def codec_fetched(broker: Connection, topic: str, version: int = 10) -> str | None:
     asked = one_topic(topic, [struct.pack(">iiqqi", 0, -1, 0, -1, 1 << 20)])
     answer = broker.call(FETCH, version, struct.pack(">iiiibii", -1, 5000, 1, 1 << 20, 0, 0, -1) + asked + bytes(4))
     answer.take("ihi")
@@ -74,3 +84,24 @@ def test_a_renumbered_record_is_known_though_only_one_attempt_was_compressed(clu
     first, second = [batch([b"a"], producer, 0), batch([b"a"], producer, 0, GZIP, gzip.compress)][::order]
     assert one.produce(topic, first) == (0, 0)
     assert two.produce(topic, under_epoch(1, second)) == (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
+
+
+def test_a_client_that_names_itself_before_it_shows_its_token_is_known(own_cluster) -> None:
+    """BUG-4573."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2", "--tls")
+    authority, secret = str(cluster.folder / cluster.description["authority"]), f"\0token\0{cluster.token}".encode()
+    topic, broker = cluster.create_topic(), Connection(cluster.bootstrap(), ssl.create_default_context(cafile=authority))
+    name_software(broker, b"apache-kafka-java")
+    broker.call(SASL_HANDSHAKE, 1, text("PLAIN"))
+    broker.call(SASL_AUTHENTICATE, 0, struct.pack(">i", len(secret)) + secret)
+    assert broker.produce(topic, batch(ORDERS[:50], codec=CODECS.index("snappy"), compress=snappy_literal)) == (0, 0)
+    assert codec_fetched(broker, topic) == "snappy"
+
+    producer = broker.new_producer()
+    batches = [batch([b"%d" % number], producer, number) for number in range(7)]
+    assert [broker.produce(topic, it)[0] for it in [*batches, batches[0]]] == [0] * 8
+
+
+def snappy_literal(plain: bytes) -> bytes:
+    """A block of 128 to 16,383 bytes that is stored as it is."""
+    return bytes([len(plain) & 127 | 128, len(plain) >> 7, 61 << 2]) + struct.pack("<H", len(plain) - 1) + plain

@@ -6,7 +6,7 @@ import time
 import tomllib
 
 import pytest
-from confluent_kafka import TIMESTAMP_LOG_APPEND_TIME, Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import TIMESTAMP_LOG_APPEND_TIME, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
 
 from conftest import BINARY
@@ -72,6 +72,16 @@ def test_a_compacted_topic_refuses_a_record_with_no_key(cluster, admin, policy: 
     topic, broker = create(admin, {"cleanup.policy": policy}), Connection(cluster.brokers()["east-1"])
     assert broker.produce(topic, batch([b"v"])) == (KafkaError.INVALID_RECORD, -1)
     assert broker.produce(topic, batch([b"v"], key=b"")) == (0, 0)
+
+
+def test_a_producer_is_told_which_records_of_its_batch_have_no_key(cluster, admin) -> None:
+    topic, errors = create(admin, {"cleanup.policy": "compact"}), []
+    producer = Producer({"bootstrap.servers": cluster.bootstrap(), "linger.ms": 5000})
+    producer.list_topics(topic)
+    for key in "ann", None, "bob", None:
+        producer.produce(topic, b"v", key, partition=0, on_delivery=lambda error, _: errors.append(error.code()))
+    assert producer.flush(PATIENCE_S) == 0
+    assert [it == KafkaError.INVALID_RECORD for it in errors] == [False, True, False, True]
 
 
 def test_a_timestamp_must_be_as_near_as_its_topic_asks(cluster, admin) -> None:

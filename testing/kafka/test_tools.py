@@ -2,13 +2,14 @@
 
 import json
 import struct
+import subprocess
 import time
 
 import pytest
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, TopicPartition
 from confluent_kafka.admin import AdminClient, OffsetSpec
 
-from clients import java_tool
+from clients import JAVA, java_tool
 from conftest import BINARY
 from members import ask_coordinator, committed, new_name, poll_until, send
 from wire import FETCH, PATIENCE_S, Connection, batch, one_topic, text
@@ -112,3 +113,13 @@ def test_commits_are_deleted_in_every_region_unless_a_member_subscribes(cluster,
     poll_until(lambda: list(committed(cluster.bootstrap("far"), group)) == [1])
     ask_coordinator(lambda: admin.alter_consumer_group_offsets([places])[group])
     assert committed(cluster.bootstrap(), group) == {0: 0, 1: 0}
+
+
+def test_the_new_consumer_protocol_fails_at_once(cluster, topic) -> None:
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": new_name(), "group.protocol": "consumer"})
+    consumer.subscribe([topic])
+    assert "ConsumerGroupHeartbeat fatal error" in consumer.poll(20).error().str()
+    words = ["--bootstrap-server", cluster.bootstrap(), "--topic", topic, "--command-property", "group.protocol=consumer"]
+    command = [*JAVA, "org.apache.kafka.tools.consumer.ConsoleConsumer", *words]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert "does not support the new CONSUMER group protocol" in ended.stdout + ended.stderr

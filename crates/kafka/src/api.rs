@@ -16,7 +16,7 @@ use crate::broker::Caller;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Request};
 use crate::in_flight::Streak;
-use crate::{admin, group, list_offsets, metadata, produce, sasl};
+use crate::{admin, group, list_offsets, metadata, peer, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
 const NEWEST: &[(ApiKey, i16)] = &[
@@ -56,6 +56,7 @@ const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::DescribeGroups, 5),
     (ApiKey::ListGroups, 4),
     (ApiKey::DeleteGroups, 2),
+    (ApiKey::ConsumerGroupHeartbeat, 1),
 ];
 
 /// As Kafka's `socket.request.max.bytes`, which franz-go fills when it has a backlog.
@@ -105,11 +106,9 @@ pub async fn begin(
     let host = &*caller.broker.host;
     let frame = match request.key {
         ApiKey::ApiVersions => {
-            if is_understood(&request)
-                && let Ok(ApiVersionsRequest { client_software_name, .. }) = request.decode()
-            {
-                caller.peer.note_software(&client_software_name);
-                caller.unacknowledged.note_software(&client_software_name);
+            if let Some(name) = software_named_in(&request) {
+                caller.peer.note_software(&name);
+                caller.unacknowledged.note_software(&name);
             }
             list_versions(&request)
         }
@@ -156,6 +155,7 @@ pub async fn begin(
         | ApiKey::SyncGroup
         | ApiKey::DescribeGroups
         | ApiKey::ListGroups
+        | ApiKey::ConsumerGroupHeartbeat
         | ApiKey::DeleteGroups => group::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
@@ -202,13 +202,22 @@ pub fn check_version(request: &Request) -> Result<()> {
     Ok(())
 }
 
+/// The name that a client gives itself in `ApiVersions`.
+pub fn software_named_in(request: &Request) -> Option<String> {
+    let asked: ApiVersionsRequest = is_understood(request).then(|| request.decode())?.ok()?;
+    Some(asked.client_software_name.to_string())
+}
+
 pub fn list_versions(request: &Request) -> Result<Bytes> {
+    // This request is only ever refused. Other clients say so if it is not listed, but librdkafka would wait in silence.
+    let is_librdkafka = software_named_in(request).is_some_and(|name| peer::is_librdkafka(&name));
+    let listed = NEWEST.iter().filter(|(key, _)| is_librdkafka || *key != ApiKey::ConsumerGroupHeartbeat);
     let describe = |&(key, newest): &(ApiKey, i16)| {
         // librdkafka compresses only if version 0 of Produce is listed, so Kafka lists it too (KAFKA-18659).
         let oldest = if key == ApiKey::Produce { 0 } else { *versions(key, newest).start() };
         ApiVersion::default().with_api_key(key as i16).with_min_version(oldest).with_max_version(newest)
     };
-    let list = ApiVersionsResponse::default().with_api_keys(NEWEST.iter().map(describe).collect());
+    let list = ApiVersionsResponse::default().with_api_keys(listed.map(describe).collect());
     if is_understood(request) {
         request.answer(&list)
     } else {

@@ -153,6 +153,7 @@ lists! {
 
 impl Bounded for AlterPartitionReassignmentsRequest {}
 impl Bounded for ApiVersionsRequest {}
+impl Bounded for ConsumerGroupHeartbeatRequest {}
 impl Bounded for CreateAclsRequest {}
 impl Bounded for DeleteAclsRequest {}
 impl Bounded for DescribeAclsRequest {}

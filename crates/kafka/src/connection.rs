@@ -107,9 +107,14 @@ pub async fn greet(thread: Rc<Thread>, tcp: TcpStream, address: SocketAddr, slot
 
 impl Connection {
     async fn accept(broker: &Broker, tcp: TcpStream, address: SocketAddr) -> Result<Self> {
+        let (peer, unacknowledged) = (Arc::new(Peer::new(address.ip())), Arc::<Unacknowledged>::default());
+        let note_software = |name: &str| {
+            peer.note_software(name);
+            unacknowledged.note_software(name);
+        };
         let handshake = async {
             let mut socket = BufReader::new(Socket::accept(tcp, broker.host.tls()).await?);
-            let credentials = authenticate(&*broker.host, &mut socket).await?;
+            let credentials = authenticate(&*broker.host, &mut socket, note_software).await?;
             anyhow::Ok((socket, credentials))
         };
         let (socket, credentials) =
@@ -120,7 +125,6 @@ impl Connection {
             .connections
             .try_acquire_connection(&holder)
             .context("its token has too many connections")?;
-        let (peer, unacknowledged) = (Arc::new(Peer::new(address.ip())), Arc::default());
         Ok(Self {
             socket,
             address,
@@ -188,6 +192,7 @@ impl Connection {
 async fn authenticate(
     host: &dyn Host,
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    note_software: impl Fn(&str),
 ) -> Result<Credentials> {
     if let Some(anyone) = host.authenticate(None) {
         return Ok(anyone);
@@ -198,7 +203,10 @@ async fn authenticate(
         let request = prefix.read_rest(socket).await?;
         api::check_version(&request)?;
         match request.key {
-            ApiKey::ApiVersions => send(socket, &api::list_versions(&request)?).await?,
+            ApiKey::ApiVersions => {
+                api::software_named_in(&request).inspect(|name| note_software(name));
+                send(socket, &api::list_versions(&request)?).await?
+            }
             ApiKey::SaslHandshake => {
                 send(socket, &request.answer(&sasl::shake_hands(request.decode()?, request.version()))?)
                     .await?

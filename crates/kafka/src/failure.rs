@@ -21,11 +21,13 @@ pub struct Failure {
     pub kind: ResponseError,
     /// Only some answers have room for it.
     pub reason: String,
+    /// The indexes of the records to blame, if a batch is refused for only some of them (KIP-467).
+    pub records: Vec<i32>,
 }
 
 impl Failure {
     pub fn new(kind: ResponseError, reason: impl ToString) -> Self {
-        Self { kind, reason: reason.to_string() }
+        Self { kind, reason: reason.to_string(), records: Vec::new() }
     }
 
     pub fn code(&self) -> i16 {

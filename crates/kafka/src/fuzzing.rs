@@ -61,6 +61,9 @@ pub fn request(mut frame: &[u8]) -> bool {
             ApiKey::DescribeTopicPartitions => {
                 request.decode::<messages::DescribeTopicPartitionsRequest>().map(drop)
             }
+            ApiKey::ConsumerGroupHeartbeat => {
+                request.decode::<messages::ConsumerGroupHeartbeatRequest>().map(drop)
+            }
             key => unreachable!("the broker understands {key:?}, so it must be fuzzed"),
         }
     };

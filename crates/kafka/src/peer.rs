@@ -3,8 +3,13 @@
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Parts of the names of clients that come with all four codecs. kafkajs and kafka-python come with only gzip.
-const WITH_EVERY_CODEC: [&str; 5] = ["apache-kafka-java", "confluent-kafka", "kgo", "rdkafka", "sarama"];
+/// These come with all four codecs, as librdkafka does. kafkajs and kafka-python come with only gzip.
+const WITH_EVERY_CODEC: [&str; 3] = ["apache-kafka-java", "kgo", "sarama"];
+
+/// Its bindings for other languages have names of their own.
+pub fn is_librdkafka(software: &str) -> bool {
+    software.contains("rdkafka") || software.starts_with("confluent-kafka")
+}
 
 pub struct Peer {
     address: IpAddr,
@@ -18,7 +23,8 @@ impl Peer {
 
     /// Takes the name that the client gives in `ApiVersions`.
     pub fn note_software(&self, name: &str) {
-        self.has_every_codec.store(WITH_EVERY_CODEC.iter().any(|it| name.contains(it)), Ordering::Relaxed);
+        self.has_every_codec
+            .store(is_librdkafka(name) || WITH_EVERY_CODEC.contains(&name), Ordering::Relaxed);
     }
 
     pub fn has_every_codec(&self) -> bool {
