@@ -32,6 +32,8 @@ The coordinator goes on searching, and logs the commit again **under the same ve
 | A change of coordinator | The node may not read the topic by itself. So the search begins again at the group's next commit or `OffsetFetch`, with that caller's token. |
 | A trim, or lost records | The commit gets what it would have got at once: no bookmark, or the earlier one. |
 
+With 1,024 partitions, commits then took 0.2 to 2.2 s, and nobody was expelled. That was one run of a debug build on four busy cores, which downloaded 4.1 times what it consumed.
+
 ## Limits
 
 - A commit still waits for a lane that is down, for up to 10 s.

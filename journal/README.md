@@ -288,6 +288,8 @@ Older entries use earlier words:
 | 600 | [Numberings of offsets](600-numberings-of-offsets.md) | In use |
 | 605 | [Refusing a Kafka group its place](605-refusing-a-kafka-group-its-place.md) | In use |
 | 820 | [Compressed batches for Kafka's consumers](820-compressed-batches-for-kafkas-consumers.md) | In use |
+| 821 | [Provisional bookmarks for Kafka's commits](821-provisional-bookmarks.md) | In use |
+| 822 | [Which of Kafka's configs and requests are accepted](822-which-kafka-configs-are-accepted.md) | In use |
 | 610 | [One copy of an atomic entry is primary](610-one-copy-of-an-atomic-entry-is-primary.md) | In use |
 | 630 | [A state machine declares which regions make its updates](630-a-state-machine-declares-its-regions.md) | In use |
 

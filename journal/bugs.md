@@ -600,6 +600,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | **open** | A reader stopped for three seconds in a catch-up |
 | [4570](bug-4570-a-stored-batch-was-acknowledged-with-no-offset.md) | low | fixed | A stored batch was acknowledged with no offset |
 | [4571](bug-4571-each-new-coordinator-renewed-a-dead-kafka-member.md) | medium | fixed | Each new coordinator renewed a dead Kafka member |
+| [4572](bug-4572-a-replaying-kafka-groups-commits-held-up-its-heartbeats.md) | medium | fixed | A replaying Kafka group's commits held up its heartbeats |
+| [4573](bug-4573-a-broker-with-tokens-never-learned-a-clients-name.md) | medium | fixed | A broker with tokens never learned a Kafka client's name |
 | [4590](bug-4590-a-seed-expected-an-owner-to-know-of-others-appends.md) | test | fixed | A seed expected a name's owner to know of another region's appends |
 | [4596](bug-4596-a-bookmark-in-the-first-bundle-went-to-the-bucket.md) | low | fixed | A read from a bookmark in the disk's first bundle went to the bucket |
 
