@@ -42,6 +42,12 @@ Objects now lack their records' changes, so a directory lists every shard whose 
 
 The lane has finished only once a whole pass finds nothing. That costs a second reading of the directories, and spares every argument about what a rewrite, a repair or a failover may have left.
 
+## How it is tested
+
+Each entry has a mark, which is sought in every file and object, decompressed, at the moment when `status` first says that the erasure has finished. The simulator's scripts do so amid crashes, both kinds of split, restores, old disks and new regions, and a process test does on real files and in versitygw. A third of the seeds of `lifetimes` erase.
+
+Those seeds catch planted 4343, 4592 and 4593, and scripts catch 4591, 4594 and 4595. At first nothing in the simulator caught 4591, a disk that is called purged at once, since the pass over a bucket always took longer. So one script has no bucket.
+
 ## What is left
 
 - An erasure that is ordered while disks are being purged begins that again, so a steady stream of orders keeps them all unfinished. A large disk needs them in batches.
@@ -49,3 +55,4 @@ The lane has finished only once a whole pass finds nothing. That costs a second 
 - Atomic entries' other shards are found by the command, which reads the entries first. It cannot for a topic that is already deleted, or for trimmed entries. Servers see them too late, since compaction may have come first.
 - A lane that is overruled to a log with a decision from which a checkpoint had taken the bytes would send an empty entry to a participant that was overruled too.
 - Python and HTTP have no call for it.
+- It has not been timed on a large disk, or under load.

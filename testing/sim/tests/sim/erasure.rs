@@ -64,7 +64,8 @@ fn fill(mut world: World) -> World {
     }
     world.run_for(SECOND);
     places.extend(world.find_marks(PEOPLE));
-    for kind in [".log", ".pack", "/0/0/"] {
+    let in_bucket = world.shape().storage.has_bucket.then_some("/0/0/");
+    for kind in [".log", ".pack"].into_iter().chain(in_bucket) {
         assert!(places.iter().any(|it| it.contains(kind)), "no mark is found in any {kind}: {places:?}");
     }
     world
@@ -308,6 +309,18 @@ fn a_full_disk_takes_the_order_and_finishes_once_it_has_room() {
     assert!(!waits(&world).is_empty() || world.find_marks(PEOPLE).is_empty());
     world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, None));
     await_erasure(&mut world, PEOPLE);
+}
+
+/// With a bucket, the pass over its objects outlasts the disks' purges, and would hide a node that spoke too soon.
+#[test]
+fn without_a_bucket_an_erasure_finishes_only_once_the_slowest_disk_has() {
+    let mut shape = shape(&[3, 1]);
+    shape.storage.has_bucket = false;
+    let mut world = fill(World::healthy(shape));
+    world.slow_disk(world.nodes_of(WEST)[0], SECOND / 10);
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    assert_eq!(survey(&mut world, WEST, "ledger").len(), LEDGER.len());
 }
 
 /// O19. The order is beyond the cut, and is kept all the same.
