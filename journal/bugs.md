@@ -592,6 +592,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4507](bug-4507-an-overruled-lane-never-copied-what-was-admitted.md) | medium | fixed | An overruled lane never copied what its region had admitted |
 | [4508](bug-4508-the-way-past-a-gap-skipped-a-bundle.md) | medium | fixed | The stamp that leads past a gap skipped a whole bundle |
 | [4509](bug-4509-a-lane-opened-on-recent-snapshots.md) | medium | fixed | A lane opened on recent snapshots that lacked half of an atomic entry |
+| [4520](bug-4520-small-records-kept-large-messages-in-memory.md) | medium | fixed | Small records kept large messages in memory |
 | [4530](bug-4530-kafkas-connections-were-capped-in-silence.md) | medium | fixed | Kafka's connections were capped in silence |
 | [4531](bug-4531-compressed-batches-held-up-other-producers.md) | medium | fixed | A few compressed batches held up their token's other producers |
 | [4532](bug-4532-atomic-appends-stormed-an-overloaded-region.md) | medium | fixed | Atomic appends stormed an overloaded region with retries |
