@@ -379,6 +379,7 @@ Older entries use earlier words:
 | 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
 | 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |
+| 850 | [An independent test of ledgers over HTTP, erasure, compressed fetches and quotas](850-testing-ledgers-erasure-and-quotas.md) | A review |
 
 ## Baselines
 

@@ -228,3 +228,23 @@ impl Operation for Barrier {
         Err(AppendError::Refused(Refused::NeverSent(silent.unwrap_or(ctx.view.layout.epoch_lane()))))
     }
 }
+
+/// Raises `after` to the epoch lane's clock, which a barrier need not do.
+#[derive(Default)]
+pub(crate) struct SeeEpoch(Option<CallId>);
+
+impl Operation for SeeEpoch {
+    type Output = Result<(), AppendError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.outage {
+            return Some(Err(AppendError::Refused(Refused::Outage(outage))));
+        }
+        let call = *self.0.get_or_insert_with(|| ask_clock(ctx, ctx.view.layout.epoch_lane()));
+        Some(ctx.take_end(call)?.map(drop).map_err(AppendError::from))
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        Err(AppendError::Refused(Refused::NeverSent(ctx.view.layout.epoch_lane())))
+    }
+}

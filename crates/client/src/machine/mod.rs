@@ -66,6 +66,7 @@ pub(crate) use self::append::{Chooser, PlacedBy};
 pub use self::append::{Destination, Destinations, Pace, PendingRun, Run, RunReceipt};
 use self::barrier::Barriers;
 use self::calls::Calls;
+pub(crate) use self::barrier::SeeEpoch;
 pub use self::calls::Mailbox;
 pub use self::entry::Entry;
 pub(crate) use self::erase::{EraseShards, EraseTopic};

@@ -112,6 +112,20 @@ async fn numbered_keys_are_apart_and_their_repeats_are_recognized_after_a_raise(
     assert_eq!(read_all(&port).await["entries"].as_array().unwrap().len(), 80);
 }
 
+/// BUG-4610. A read or a topic's creation shows its node an epoch that no data lane may have reached.
+#[tokio::test]
+async fn a_new_numbered_key_is_good_at_another_node() {
+    let (fixture, port) = ledger(2).await;
+    let other = Port::ready(&fixture, "east-2").await;
+    for number in 0..20 {
+        success(port.request(Method::PUT, &format!("/v1/topics/t{number}?shards=1"))).await;
+        read_all(&port).await;
+        let key = format!("{}+1", new_key(&port).await);
+        success(batch(&other, r#"[{"data": "x"}]"#).header("idempotency-key", key)).await;
+    }
+    assert_eq!(read_all(&port).await["entries"].as_array().unwrap().len(), 20);
+}
+
 #[tokio::test]
 async fn a_binary_batch_has_all_that_json_has_and_a_mistake_in_it_names_its_entry() {
     let (_fixture, port) = ledger(1).await;

@@ -1,0 +1,163 @@
+"""A `sennit dev` cluster with a bucket and small files, plain HTTP, and a schedule of faults. $SENNIT is the program."""
+
+import http.client
+import json
+import os
+import random
+import shutil
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "rig"))
+from dev_rig import DevCluster, running
+
+CONTROL = "control" in sys.argv[1:]
+SMALL_FILES = '\n[tuning]\nupload_after = "1s"\n[storage]\nsegment_bytes = "512KiB"\n'
+began = time.monotonic()
+faults: list[str] = []
+
+
+def say(*words: object) -> None:
+    print(f"[{time.monotonic() - began:6.1f}]", *words, flush=True)
+
+
+def expect(holds: object, otherwise: str) -> None:
+    if not holds:
+        faults.append(otherwise)
+        if len(faults) < 40:
+            say("BROKEN:", otherwise[:900])
+
+
+def background(work: Callable[..., object], *arguments: object) -> threading.Thread:
+    def guarded() -> None:
+        try:
+            work(*arguments)
+        except Exception:
+            expect(False, traceback.format_exc()[-900:])
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
+class Cluster(DevCluster):
+    def attempt(self, *words: object, stdin: str = "", token: str | None = None) -> subprocess.CompletedProcess[str]:
+        token = token or self.token
+        environment = os.environ | ({"SENNIT_TOKEN": token} if token else {})
+        command = [self.binary, "--cluster", str(self.file), *map(str, words)]
+        return subprocess.run(command, capture_output=True, text=True, input=stdin, env=environment, check=False)
+
+    def insist(self, *words: object, stdin: str = "", token: str | None = None) -> str:
+        """For a command that is safe to repeat."""
+        for _ in range(5):
+            done = self.attempt(*words, stdin=stdin, token=token)
+            if done.returncode == 0:
+                return done.stdout
+            say(words, "failed:", done.stderr[-300:].strip())
+            time.sleep(1)
+        raise RuntimeError(f"{words} kept failing: {done.stdout[-1500:]}")
+
+    def nodes(self) -> list[str]:
+        return sorted(it.parent.name for it in self.folder.glob("*/node.toml"))
+
+    def http(
+        self, region: str, path: str, body: object = None, key: str | None = None, timeout: float = 20, **query: object
+    ) -> tuple[int, dict[str, Any]]:
+        """Asks any node. The status is 0 if there was no whole answer."""
+        address = random.choice(list(self.addresses(region, "http").values()))
+        headers = ({"Idempotency-Key": key} if key else {}) | ({"Authorization": f"Bearer {self.token}"} if self.token else {})
+        if self.token:
+            tls = ssl.create_default_context(cafile=self.folder / "authority.pem")
+            connection = http.client.HTTPSConnection(address, timeout=timeout, context=tls)
+        else:
+            connection = http.client.HTTPConnection(address, timeout=timeout)
+        given = {"key" if name == "keys" else name: it for name, it in query.items() if it is not None}
+        target = f"{path}?{urlencode(given, doseq=True)}"
+        data = body if body is None or isinstance(body, str) else json.dumps(body)
+        try:
+            connection.request("GET" if body is None else "POST", target, data and data.encode(), headers)
+            answer = connection.getresponse()
+            return answer.status, json.loads(answer.read())
+        except (OSError, http.client.HTTPException) as error:
+            time.sleep(0.05)
+            return 0, {"error": repr(error), "retryable": True}
+        finally:
+            connection.close()
+
+    def ask(self, region: str, path: str, body: object = None, **query: Any) -> tuple[int, dict[str, Any]]:
+        """Repeats a request for as long as its error can pass, or for two minutes."""
+        deadline = time.monotonic() + 120
+        while True:
+            status, answer = self.http(region, path, body, **query)
+            if status == 200 or not answer["retryable"] or time.monotonic() > deadline:
+                return status, answer
+            time.sleep(0.1)
+
+    def pages(self, region: str, bookmark: str | None = None, **query: Any) -> tuple[list[dict[str, Any]], str]:
+        """Reads to the end, and gives the entries and the bookmark. Here `keys` stands for the parameter `key`."""
+        entries: list[dict[str, Any]] = []
+        while True:
+            if bookmark:
+                query.pop("start", None)
+                if query.pop("last", None) and "keys" in query:
+                    query["only"] = "true"
+            status, page = self.ask(region, "/v1/read", bookmark=bookmark, **query)
+            assert status == 200, f"a read of {query} in {region} gave {page}"
+            entries, bookmark = entries + page["entries"], page["bookmark"]
+            if page["at_end"]:
+                return entries, page["bookmark"]
+
+    def break_something(self, dice: random.Random, regions: list[str]) -> None:
+        node, kind = dice.choice(self.nodes()), dice.choice(["kill", "pause", "wipe", "split", "isolate"])
+        fault, cure = {
+            "kill": (["kill", node], ["restart", node]),
+            "pause": (["pause", node], ["resume", node]),
+            "wipe": (["kill", node], ["restart", node, "--wipe"]),
+            "split": (["split", *regions[:2]], ["heal"]),
+            "isolate": (["isolate", node], ["heal"]),
+        }[kind]
+        say(kind, node)
+        self.insist("fault", *fault)
+        time.sleep(dice.uniform(1, 4))
+        self.insist("fault", *cure)
+        self.insist("status", "--wait", 60)
+
+
+@contextmanager
+def started(folder: Path, *flags: str, config: str = SMALL_FILES, bucket: bool = True) -> Iterator[Cluster]:
+    for name in ["dev", "bucket"]:
+        (folder / name).mkdir()
+    flags += ("--bucket", str(folder / "bucket")) * bucket
+    with running(os.environ["SENNIT"], folder / "dev", "--shards", "16", "--rtt", "30ms", *flags) as dev:
+        cluster = Cluster(dev.binary, dev.folder)
+        for node in cluster.nodes() if config else []:
+            with (dev.folder / node / "node.toml").open("a") as file:
+                file.write(config)
+            cluster.insist("fault", "restart", node)
+        cluster.wait_until_healthy()
+        yield cluster
+
+
+def main(case: Callable[[Path], None]) -> None:
+    """Exits with 1 if a promise was broken, and with 2 if the set-up failed. $KEEP keeps the folder."""
+    folder = Path(tempfile.mkdtemp(prefix="sennit-case-"))
+    try:
+        case(folder)
+        status = int(bool(faults))
+    except Exception:
+        traceback.print_exc(file=sys.stdout)
+        status = 1 if faults else 2
+    if not (status and os.environ.get("KEEP")):
+        shutil.rmtree(folder, ignore_errors=True)
+    say(["PASS", f"FAIL: {len(faults)} in {folder}", f"SET-UP FAILED in {folder}"][status])
+    os._exit(status)
