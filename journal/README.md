@@ -103,6 +103,7 @@ Older entries use earlier words:
 | 371 | [A lane's old feeds overlap its new ones](371-old-feeds-overlap-new-ones.md) | In use |
 | 506 | [The balancer keeps still when a move would cost more than it gains](506-the-balancer-moves-less.md) | In use |
 | 725 | [A machine gets load by what it can carry](725-weights.md) | In use |
+| 791 | [A weak node stays relieved, and how many lanes it needs](791-a-weak-node-stays-relieved.md) | In use |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) | In use |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
@@ -393,6 +394,7 @@ Older entries use earlier words:
 | 460 | [The figures of version 0.2](460-the-figures-of-0.2.md) | A measurement |
 | 461 | [The figures of version 0.5 on one machine](461-the-figures-of-0.5.md) | A measurement |
 | 470 | [The full load on separate machines](470-the-full-load-on-separate-machines.md) | A measurement |
+| 790 | [The full load on separate, unequal machines](790-the-full-load-on-unequal-machines.md) | A measurement |
 | 475 | [What the last review of 0.5.0 found](475-the-last-review-of-0.5.0.md) | A measurement |
 | 525 | [The last figures of version 0.5](525-the-last-figures-of-0.5.md) | A measurement |
 | 530 | [The first fixes after 0.5.0](530-the-first-fixes-after-0.5.0.md) | A measurement |

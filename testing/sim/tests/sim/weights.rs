@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use sennit::status::NodeStatus;
 use sennit::{Start, Until};
 use sennit_sim::{AppendId, CpuCost, Limits, Noise, ReaderId, SessionId, Shape, Transcript, World};
 use sennit_wire::{Lane, NodeId, Origin, Time};
@@ -96,6 +97,83 @@ fn a_half_speed_node_gets_less_load_and_then_the_lanes_rest() {
         });
         assert!(weak <= control * 3 / 2, "{weak:?} beside {control:?}, with {lanes} lanes");
     }
+}
+
+/// A full share takes two thirds of a usual CPU. With one lane for each node, the others have no room for a whole head.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn with_two_lanes_for_each_node_they_rest_in_a_fuller_region_too() {
+    let cpu = CpuCost { per_kib: Duration::from_micros(200), ..CpuCost::SERVER };
+    let noise = Noise { has_weak_node: true, ..Noise::default() };
+    let mut scene = Scene::new(&[6, 6], 12, Limits { cpu, noise, ..Limits::default() });
+    let first = scene.load(10 * SECOND, 3, 20_000);
+    scene.load(20 * SECOND, 3, 20_000);
+    let placed = Transcript::times_reached(PLACED);
+    let p99 = scene.load(25 * SECOND, 3, 20_000);
+    let moves = Transcript::times_reached(PLACED) - placed;
+    assert!(
+        first > SECOND && p99 <= 30 * STEP && moves <= 2,
+        "{first:?}, and then {p99:?} with {moves} moves"
+    );
+}
+
+/// BUG-4540. It came back from being set aside as the emptiest node, so the move that seemed best gave it the hottest seat.
+#[test]
+fn a_node_that_has_been_late_is_given_no_more_load() {
+    let mut scene = Scene::new(&[6], 6, Limits::default());
+    let node = NodeId(5);
+    let load_until = |scene: &mut Scene, seconds: u32, is_done: fn(&NodeStatus) -> bool| {
+        (0..seconds).any(|_| {
+            scene.load(SECOND, 6, 20_000);
+            is_done(&scene.world.status().nodes[5])
+        })
+    };
+    scene.world.delay_link(node, STEP);
+    assert!(load_until(&mut scene, 10, |it| it.weight > 1.0));
+    scene.world.delay_link(node, Duration::ZERO);
+    scene.world.delay_syncs(node, 20 * STEP);
+    assert!(load_until(&mut scene, 10, |it| it.set_aside && it.replicas == 0));
+    scene.world.delay_syncs(node, Duration::ZERO);
+    assert!(load_until(&mut scene, 30, |it| !it.set_aside));
+    assert!(!load_until(&mut scene, 8, |it| it.replicas > 0), "{}", scene.world.status());
+    scene.world.finish();
+}
+
+/// BUG-4540. With no load it passed its probes, and it had been set aside too soon to gain any weight.
+#[test]
+fn nor_is_one_that_was_set_aside_while_it_waited_for_a_core() {
+    let mut scene = Scene::new(&[6], 6, Limits::default());
+    let node = NodeId(5);
+    scene.load(2 * SECOND, 6, 20_000);
+    scene.world.delay_syncs(node, 20 * STEP);
+    let is_set_aside = (0..40).any(|_| {
+        scene.world.pause(node, 3 * STEP);
+        scene.load(5 * STEP, 6, 20_000);
+        Transcript::times_reached("a slow node was set aside") > 0
+    });
+    assert!(is_set_aside && Transcript::times_reached(WEIGHED) == 0);
+    scene.world.delay_syncs(node, Duration::ZERO);
+    scene.load(10 * SECOND, 6, 20_000);
+    let status = scene.world.status();
+    assert!(!status.nodes[5].set_aside && status.nodes[5].replicas == 0, "{status}");
+    scene.world.finish();
+}
+
+/// BUG-4540. The lanes used to wait two seconds more, while the node's queues grew.
+#[test]
+fn a_node_is_relieved_as_soon_as_its_weight_rises() {
+    let mut scene = Scene::new(&[6], 6, Limits::default());
+    scene.load(8 * SECOND, 6, 20_000);
+    let node = NodeId(5);
+    scene.world.delay_link(node, STEP);
+    let has_risen = (0..100).any(|_| {
+        scene.load(10 * STEP, 6, 20_000);
+        Transcript::times_reached(WEIGHED) > 0
+    });
+    let seats = scene.seats(EAST, node);
+    scene.load(SECOND, 6, 20_000);
+    assert!(has_risen && scene.seats(EAST, node) != seats, "{}", scene.world.status());
+    scene.world.finish();
 }
 
 #[test]

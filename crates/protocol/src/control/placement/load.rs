@@ -81,10 +81,10 @@ impl Utilisation<'_> {
         self.of(node) / self.weights.of(node)
     }
 
-    /// What every node's would be if all were equal.
-    pub fn mean(&self, view: &ClusterView) -> f64 {
-        let capacity: f64 = view.fit.iter().map(|node| self.weights.of(*node).recip()).sum();
-        view.fit.iter().map(|node| self.unweighted(*node)).sum::<f64>() / capacity.max(f64::MIN_POSITIVE)
+    /// What each of these nodes' would be if all were equal.
+    pub fn mean(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> f64 {
+        let capacity: f64 = nodes.clone().map(|node| self.weights.of(node).recip()).sum();
+        nodes.map(|node| self.unweighted(node)).sum::<f64>() / capacity.max(f64::MIN_POSITIVE)
     }
 }
 
@@ -127,8 +127,8 @@ impl Loads {
         true
     }
 
-    /// For each sample in which the nodes' delays are their own doing.
-    pub fn weigh(&mut self, view: &ClusterView, map: &ClusterMap) {
+    /// For each sample in which the nodes' delays are their own doing. Returns whether a weight rose.
+    pub fn weigh(&mut self, view: &ClusterView, map: &ClusterMap) -> bool {
         let reading = |member: &Member| {
             let health = &view.heartbeat(member.node)?.health;
             let (vitals, weight) = (&health.vitals, f64::from(health.weight_percent) / 100.0);
@@ -153,10 +153,21 @@ impl Loads {
         let readings = Vec::from_iter(view.alive.values().filter_map(reading));
         // Where most nodes wait for a core, a round trip waits at each end.
         let slack = 2 * view.detector.region_lag;
-        for node in self.weights.sample(view.ctx.now, &readings, slack) {
+        let raised = self.weights.sample(view.ctx.now, &readings, slack);
+        for &node in &raised {
             reached!("a late node gained weight");
             let weight = format!("{:.2}", self.weights.of(node));
             tracing::info!(node = map.name_of(node), weight, "giving a late node less load");
+        }
+        !raised.is_empty()
+    }
+
+    /// A disk or a link that passes its probes has been mended, but probes take too little CPU to show that of a core.
+    pub fn handle_set_aside(&mut self, view: &ClusterView, node: NodeId) {
+        let lag = view.heartbeat(node).map(|it| Duration::from_micros(it.health.vitals.recurring_lag_us));
+        if lag.is_some_and(|lag| lag > MAX_PUNCTUAL_LAG + 2 * view.detector.region_lag) {
+            reached!("a node that waits for a core was set aside");
+            self.weights.double(view.ctx.now, node);
         }
     }
 

@@ -379,6 +379,7 @@ impl Planner {
             let (seen_at, times) = self.probations.entry(node).or_insert((now, 0));
             (*seen_at, *times) = (now, if now - *seen_at > PROBATION_RESET_DELAY { 1 } else { *times + 1 });
             view.fit.remove(&node);
+            self.balance.loads.handle_set_aside(view, node);
         }
     }
 

@@ -8,11 +8,12 @@
 //!         Page's CUSUM, so that noise adds up to nothing and a small lasting excess does.
 //! Action: the node's weight rises, and the [balancer](super::balance) evens out bytes times weight. One that is late even
 //!         at the greatest weight is [set aside](crate::control::health::ejection).
-//! Rest:   only more load can show that a node has recovered. So a weight falls after a wait, which doubles each time
-//!         that this turns out to be wrong.
+//! Rest:   only more load can show that a node has recovered. So a weight is *held* for a time, which doubles each time
+//!         that its fall turns out to be wrong. A weight says only that a node is at least so weak. So while it is held,
+//!         the node takes on load only for one that is later, and has nowhere else to put it.
 //! Gauges: `sennit_weight` and `sennit_peer_round_trip_seconds`.
 //!
-//! The leader tells each node its weight, and a new leader hears it back. A new process begins at 1. See journal/725.
+//! The leader tells each node its weight, and a new leader hears it back. A new process begins at 1. See journal/725 and 791.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -64,6 +65,9 @@ struct Weight {
     value: f64,
     seats: u64,
     excess: Duration,
+    /// These two are of the last sample.
+    delay: Option<Duration>,
+    is_late: bool,
     late_at: Time,
     /// Its load when the weight last rose.
     late_load: f64,
@@ -78,9 +82,37 @@ impl Weights {
         self.0.get(&node).map_or(1.0, |it| it.value)
     }
 
+    pub fn is_held(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|it| it.value > 1.0 && !it.has_fallen)
+    }
+
+    fn is_late(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|it| it.is_late)
+    }
+
+    /// Whether the first is late and the second is not. When most nodes are overloaded, the median hides that.
+    pub fn is_later(&self, node: NodeId, other: NodeId) -> bool {
+        let delay = |node| self.0.get(&node)?.delay;
+        let is_far_behind =
+            delay(node).zip(delay(other)).is_some_and(|(own, others)| own > limit_beside(others));
+        (self.is_late(node) || is_far_behind) && !self.is_late(other)
+    }
+
+    /// Whether nothing speaks against giving it more load.
+    pub fn is_sound(&self, node: NodeId) -> bool {
+        !self.is_held(node) && !self.is_late(node)
+    }
+
     /// None until this leader has sampled that process.
     pub fn of_member(&self, member: Member) -> Option<f64> {
         self.0.get(&member.node).filter(|it| it.member == member).map(|it| it.value)
+    }
+
+    /// For a node that was set aside because its machine is weak. It may pass every probe while it has no load.
+    pub(super) fn double(&mut self, now: Time, node: NodeId) {
+        if let Some(weight) = self.0.get_mut(&node) {
+            weight.raise(now, MAX_RAISE, weight.late_load);
+        }
     }
 
     /// The nodes that the last sample found to be late at the greatest weight.
@@ -94,11 +126,11 @@ impl Weights {
         self.0.retain(|node, weight| {
             readings.iter().all(|it| it.member.node != *node || it.member == weight.member)
         });
-        self.0.values_mut().for_each(|weight| weight.is_beyond_help = false);
+        self.0.values_mut().for_each(|weight| (weight.is_late, weight.is_beyond_help) = (false, false));
         let mut delays = Vec::from_iter(readings.iter().filter_map(|it| it.delay));
         delays.sort_unstable();
         let median = delays.get(delays.len() / 2).copied().unwrap_or_default();
-        let limit = median.mul_f64(LATE_FACTOR) + LATE_NODE_SLACK + slack;
+        let limit = limit_beside(median) + slack;
         let punctual = readings.iter().filter(|it| it.delay.is_some_and(|delay| delay <= limit));
         let proven_load = punctual.map(|it| it.load).fold(0.0, f64::max);
 
@@ -109,12 +141,14 @@ impl Weights {
             // If another node was late with as much, the load would only go round the region, and leave all of it heavy.
             let has_failed_elsewhere = !is_proven && self.has_failed_elsewhere(node, reading.load);
             let weight = self.0.entry(node).or_insert_with(|| Weight::new(now, reading));
+            weight.delay = reading.delay;
+            weight.is_late = reading.delay.is_some_and(|delay| delay > limit);
             // What was measured before a move says nothing of the node after it.
             if weight.seats != reading.seats {
                 (weight.seats, weight.excess) = (reading.seats, Duration::ZERO);
                 continue;
             }
-            let Some(delay) = reading.delay.filter(|delay| *delay > limit && !has_failed_elsewhere) else {
+            let Some(delay) = reading.delay.filter(|_| weight.is_late && !has_failed_elsewhere) else {
                 weight.excess /= 2;
                 weight.decay(now);
                 continue;
@@ -139,6 +173,10 @@ impl Weights {
     }
 }
 
+fn limit_beside(usual: Duration) -> Duration {
+    usual.mul_f64(LATE_FACTOR) + LATE_NODE_SLACK
+}
+
 impl Weight {
     fn new(now: Time, reading: &Reading) -> Self {
         Self {
@@ -146,6 +184,8 @@ impl Weight {
             value: reading.weight.clamp(1.0, MAX_WEIGHT),
             seats: reading.seats,
             excess: Duration::ZERO,
+            delay: None,
+            is_late: false,
             late_at: now,
             late_load: 0.0,
             relapses: 0,
@@ -196,6 +236,20 @@ mod tests {
         assert_eq!(weights.of(NodeId(0)), 1.0);
         sample(&mut weights, 10, [(900, 1.0), (2, 1.0)]);
         assert_eq!(weights.of(NodeId(0)), 2.0);
+    }
+
+    #[test]
+    fn a_node_is_later_than_a_quick_one_even_if_most_are_as_slow() {
+        let mut weights = Weights::default();
+        let readings = (0..5).map(|node| {
+            let member = Member { node: NodeId(node), boot_id: BootId(1) };
+            let delay = Some(Duration::from_millis(if node == 0 { 10 } else { 40 }));
+            Reading { member, weight: 1.0, delay, load: 1.0, seats: 0 }
+        });
+        weights.sample(Time::default(), &Vec::from_iter(readings), Duration::ZERO);
+        let found =
+            [(1, 0), (1, 2), (0, 1)].map(|(node, other)| weights.is_later(NodeId(node), NodeId(other)));
+        assert_eq!((weights.is_sound(NodeId(1)), found), (true, [true, false, false]));
     }
 
     #[test]
