@@ -91,11 +91,12 @@ impl Weights {
     }
 
     /// Whether the first is late and the second is not. When most nodes are overloaded, the median hides that.
+    /// One at the greatest weight is never the better of two: with no load it is not late, and with a light seat it is.
     pub fn is_later(&self, node: NodeId, other: NodeId) -> bool {
         let delay = |node| self.0.get(&node)?.delay;
         let is_far_behind =
             delay(node).zip(delay(other)).is_some_and(|(own, others)| own > limit_beside(others));
-        (self.is_late(node) || is_far_behind) && !self.is_late(other)
+        (self.is_late(node) || is_far_behind) && !self.is_late(other) && self.of(other) < MAX_WEIGHT
     }
 
     /// Whether nothing speaks against giving it more load.
@@ -250,6 +251,14 @@ mod tests {
         let found =
             [(1, 0), (1, 2), (0, 1)].map(|(node, other)| weights.is_later(NodeId(node), NodeId(other)));
         assert_eq!((weights.is_sound(NodeId(1)), found), (true, [true, false, false]));
+    }
+
+    #[test]
+    fn no_node_is_later_than_one_at_the_greatest_weight() {
+        let mut weights = Weights::default();
+        (0..6).for_each(|second| sample(&mut weights, second, [(900, 1.0), (2, 1.0)]));
+        sample(&mut weights, 6, [(2, 1.0), (900, 1.0)]);
+        assert_eq!([0, 2].map(|other| weights.is_later(NodeId(1), NodeId(other))), [false, true]);
     }
 
     #[test]
