@@ -15,7 +15,7 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 
 /// Zones of one region are nearer than this, and regions are seldom so near.
-pub(crate) const LONG_ROUND_TRIP: Duration = Duration::from_millis(10);
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 /// For a socket that has yet to connect or listen. A listener's connections inherit the choice.
 pub fn assume_short_path(socket: SockRef) {

@@ -6,9 +6,6 @@
 //! has tokens they take turns. The rate doubles every [`DOUBLING_TIME`] until the next report, so a
 //! report that was wrong, or has ceased to be true, wears off. Until there is a report, the first connection
 //! carries everything, and nothing is copied.
-//!
-//! On a long path the connections always take turns. One that has carried little needs several round trips to speed up,
-//! and a queue stands for a second before it is reported. See journal/790.
 
 use std::io::IoSlice;
 use std::mem::discriminant;
@@ -59,7 +56,6 @@ pub struct Striper {
     turn: usize,
     /// Only so many of the connections are given chunks.
     pub usable: usize,
-    pub is_path_long: bool,
 }
 
 #[derive(Debug, Default)]
@@ -95,7 +91,6 @@ impl Striper {
             pacing: None,
             turn: 0,
             usable: MAX_CONNECTIONS,
-            is_path_long: false,
         }
     }
 
@@ -135,7 +130,7 @@ impl Striper {
     /// Whether the next bytes may go straight to the first connection, in place of [`Self::push`].
     pub fn is_direct(&self) -> bool {
         let first = &self.connections[0];
-        let is_enough = self.connections.len() == 1 || (self.pacing.is_none() && !self.is_path_long);
+        let is_enough = self.connections.len() == 1 || self.pacing.is_none();
         let can_continue = self.is_in_direct_frame || self.frames.is_at_boundary();
         is_enough
             && can_continue
@@ -225,9 +220,7 @@ impl Striper {
 
     fn choose(&mut self, bytes: usize) -> Option<usize> {
         let mut connections = self.connections.iter().take(self.usable);
-        if !self.is_path_long
-            && let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room())
-        {
+        if let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room()) {
             self.connections[first].tokens -= bytes as f64;
             return Some(first);
         }

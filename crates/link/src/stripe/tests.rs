@@ -124,9 +124,8 @@ impl Pipe {
 
 #[test]
 fn a_stream_arrives_in_order_whatever_its_connections_do() {
-    for seed in 0..400 {
+    for seed in 0..300 {
         let (mut random, mut pipe, mut now) = (Rng::with_seed(seed), Pipe::of(1), Time::default());
-        pipe.striper.is_path_long = seed >= 300;
         let size = |random: &mut Rng| {
             let bits = random.u32(..18);
             random.usize(..=1 << bits)
@@ -174,19 +173,6 @@ fn a_stream_that_has_narrowed_sends_plain_frames_again() {
     assert!(pipe.striper.is_direct() && pipe.reassembler.is_direct());
     pipe.write(now, &stream);
     assert!(pipe.wires[0] == stream);
-}
-
-#[test]
-fn a_long_path_uses_all_of_its_connections_evenly_with_or_without_a_report() {
-    for is_reported in [false, true] {
-        let (mut pipe, now) = (Pipe::of(MAX_CONNECTIONS), Time::default());
-        pipe.striper.is_path_long = true;
-        if is_reported {
-            pipe.striper.handle_congestion(now, 4_000_000);
-        }
-        let shares = pipe.shares(now, 1000);
-        assert!(shares.iter().all(|bytes| (120_000..135_000).contains(bytes)), "{shares:?}");
-    }
 }
 
 #[test]

@@ -236,9 +236,6 @@ impl Dialler {
             if self.link.channel == Channel::Data {
                 connection.socket().mark_unpaced();
             }
-            if self.is_remote.get() {
-                connection.socket().spread_if_long();
-            }
             send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id, shared.boot_id)))
                 .await
                 .map(|()| connection)
