@@ -14,7 +14,8 @@ Weights found the starved machines. But three things made each episode longer, o
 | From a node's first late second to its first move took 5.5 to 8 s. | The wait of 2 s for a lasting imbalance is dropped when a weight rises. |
 
 With no exception, the first rule wastes machines. In one run six nodes were overloaded, at 20 to 45 ms, while a held one had recovered and idled at 12. None of the six was late, since they were the median.
-So a second search lets a held node relieve one that is late, or 1.5 times as slow as itself and 5 ms more. That rule has only a unit test.
+So a second search lets a held node relieve one that is late, or 1.5 times as slow as itself and 5 ms more. On 27 servers a site, that handed light seats to nodes at the greatest weight, since some node is late in every second.
+Each was then set aside again: seven times in 50 s. So such a node takes nothing. These two rules have only unit tests, and the second has not run on separate machines.
 
 ## What it gains
 
