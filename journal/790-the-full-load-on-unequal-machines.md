@@ -90,7 +90,9 @@ It had 27 servers and ten generators a site, with 54 lanes. The code was 6a5a103
 | A hot spot beside 1 million (part) | Hot: 63–135/1,147–1,704 | | p99 1,786–16,000 | 3.1 |
 | Faults at 2 million | 53/391 | 215/1,106 | 758/2,408 | 2.1 |
 | 3 million on that cluster, stopped after 130 s (part) | p99 of 10 s: 157–5,079 | | p99 up to 41,000 | |
-LATER
+| 2 million, for five minutes | 46/367 | 202/2,212 | 688/4,293 | 8.4 |
+| 2 million on 27 lanes, for 30 s | 33/261 | 133/696 | 506/1,712 | 1.4 |
+| 2 million on 18 servers a site and 36 lanes, for 30 s | 51/598 | 240/1,704 | 1,163/4,948 | 3.5 |
 
 6. **3 million did not hold, in two tries.** In the first, a third of one region was late at once, its leader fell silent, and hot streams never caught up. We stopped it, and ran the rest at 2 million.
    In the second, weights had settled, and the appends were taken. But the hottest shard's reader lost ground in every region, until retention overtook it after 70 to 110 s. At the end, most others had an append p99 of 170 to 290 ms, and a remote one of 1.4 to 2.9 s.
@@ -99,10 +101,16 @@ LATER
 8. **The hot spot was taken whole, with a p99 of 1.1 to 1.7 s.** Several hot shards' readers fell 10 to 16 s behind.
 9. **31 million were readable 13.0 s after the heal,** and flowed after 0.7 s. Meanwhile append p99 was 103 ms, and local delivery's 249.
    The region stored 4.5 GB/s in the third second. From the fifth on it waited for the two hottest streams, each of 2.5 million entries over one pair of nodes. One was mostly waiting for the pacer, at about 55 MB/s.
-TEN
+10. **No count of these servers held 3 million. Eighteen a site took 2 million,** with no room to spare: each moved 78 MB/s in and 95 out, as 27 do at 3 million.
+
+In the five minutes, Sennit used 64 cores and the machines 169. The median second had an append p99 of 317 ms, and a remote one of 1.6 s. Remote p99 was over 5 s in 37 of the seconds, and the longest append was not traced.
+Lanes moved 243 times, and **44 of the 81 servers ended with a weight,** since a hold outlasts most spells of weakness. One lane for each node did no worse than two here, on 57 cores.
+
+All of this cost 259 core-hours.
 
 ## What to try next
 
 - Run it on quieter hosts. An earlier prototype of weights held 3 million there (725), so these runs cannot tell whether the code has become worse.
+- A shorter hold, for hosts whose noise moves about.
 - Trace BUG-4541, which was the first limit at 3 million.
 - Let the pacer pass more while the live load is light, and spread one stream's backlog over its three members.

@@ -43,7 +43,9 @@ These had nine servers a site and 1 million a second. They are p99s in ms, of al
 
 Two lanes were better in most runs, for 15% more CPU and a fifth more packets. A hot spot's p99 was 232 ms beside 385.
 
-**The default stays at one,** and the manual advises two for a busy region of unequal machines. Lanes can be added while a cluster runs, and can never be removed. A light or even region would pay for the second lane for ever.
+But on 27 servers a site at 2 million, one run of 27 lanes had p99s of 261 and 1,712 ms. Two longer runs of 54 had 330 and 1,909, and 367 and 4,293, on 11% more CPU. Skewed lanes differ in size, so a large region has small seats to move anyway.
+
+**The default stays at one.** Lanes can be added while a cluster runs, and can never be removed. A light or even region would pay for the second lane for ever.
 
 ## Not built
 
