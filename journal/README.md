@@ -377,6 +377,7 @@ Older entries use earlier words:
 | 772 | [Prefetching in the servers](772-prefetching-in-the-servers.md) | In use |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
+| 860 | [One family of rigs for the scripts on real processes](860-one-rig.md) | In use |
 | 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
 | 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |

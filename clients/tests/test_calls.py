@@ -92,9 +92,9 @@ def test_errors_name_their_cause(client, cluster, topic, new_topic):
     [outcome] = client.append(record("missing", "lost", "ann"))
     assert (outcome["outcome"], outcome["error"], outcome["retryable"]) == ("refused", "unknown_topic", False)
     client.stamps(record(topic, "old", "ann"))
-    bookmark = cluster.folder / f"{topic}.bookmark"
-    cluster.run("read", "--topic", topic, "--bookmark", bookmark)
-    cluster.run("trim", "--topic", topic, "--before", bookmark)
+    bookmark = cluster.dir / f"{topic}.bookmark"
+    cluster.must("read", "--topic", topic, "--bookmark", bookmark)
+    cluster.must("trim", "--topic", topic, "--before", bookmark)
     for verb, arguments, code in [
         ("read", {"topics": [topic]}, "trimmed"),
         ("tail", {"topics": [topic]}, "trimmed"),
@@ -142,7 +142,7 @@ def test_a_failed_handler_gets_its_entry_again_and_a_slow_one_keeps_its_shards(c
     group = {"group": orders, "topics": [orders], "topic": invoices, "batchEntries": 1}
     with pytest.raises(Failed, match="handler"):
         client.ask("process", failOn="poison", **group)
-    assert json.loads(cluster.run("group", "describe", orders, "--json"))["lag_entries"] == 2
+    assert json.loads(cluster.must("group", "describe", orders, "--json"))["lag_entries"] == 2
     # A node ends a member that is silent for 4 s.
     with pytest.raises(Failed, match="handler"):
         client.ask("process", failOn="last", sleepMs=6000, **group)
@@ -154,7 +154,7 @@ def test_a_failed_handler_gets_its_entry_again_and_a_slow_one_keeps_its_shards(c
 
 def test_a_secure_cluster_needs_its_authority_and_a_token(own_cluster, connect):
     cluster = own_cluster("--regions", "east", "--nodes", "3", "--tls")
-    authority = str(cluster.folder / "authority.pem")
+    authority = str(cluster.dir / "authority.pem")
     admin = connect(cluster.urls()[:1], token=cluster.token, authority=authority)
     admin.ask("create", topic="orders", shards=2)
     admin.stamps(record("orders", "secret", "ann"))
@@ -162,7 +162,7 @@ def test_a_secure_cluster_needs_its_authority_and_a_token(own_cluster, connect):
         with pytest.raises(Failed) as failed:
             connect(cluster.urls(), **options)
         assert (failed.value.code, failed.value.answer["retryable"]) == (code, False)
-    token = cluster.run("token", "add", "auditor", "--read", "orders")
+    token = cluster.must("token", "add", "auditor", "--read", "orders").strip()
     time.sleep(2)
     auditor = connect(cluster.urls(), token=token, authority=authority)
     [outcome] = auditor.append(record("orders", "forged", "ann"))

@@ -16,17 +16,17 @@ REGIONS = ["east", "far"]
 def break_things(cluster):
     """Every node of east fails once, so each client's does. Then the lanes split."""
     for fault, cure, node in [("kill", "restart", "east-1"), ("pause", "resume", "east-2"), ("kill", "restart", "east-3")]:
-        cluster.run("fault", fault, node)
+        cluster.must("fault", fault, node)
         time.sleep(3)
-        cluster.run("fault", cure, node)
-        cluster.wait_until_healthy()
-    cluster.run("fault", "split", "east", "far")
-    cluster.run("fault", "kill", "far-1")
+        cluster.must("fault", cure, node)
+        cluster.healthy()
+    cluster.must("fault", "split", "east", "far")
+    cluster.must("fault", "kill", "far-1")
     time.sleep(3)
-    cluster.run("fault", "restart", "far-1")
-    cluster.run("fault", "heal")
-    cluster.wait_until_healthy()
-    cluster.run("admin", "grow", "--lanes", 5, "--yes")
+    cluster.must("fault", "restart", "far-1")
+    cluster.must("fault", "heal")
+    cluster.healthy()
+    cluster.must("admin", "grow", "--lanes", 5, "--yes")
 
 
 def write(client, name, faults):
@@ -49,7 +49,7 @@ def test_appends_tails_and_groups_lose_and_repeat_nothing(own_cluster, connect):
     for topic in ["orders", "invoices"]:
         writers["east"].ask("create", topic=topic, shards=8)
     for client in [writers["far"], tails["far"]]:
-        eventually(lambda: "invoices" in cluster.run("topic", "list", "--region", "far"))
+        eventually(lambda: "invoices" in cluster.must("topic", "list", "--region", "far"))
         client.read("orders")
     for tail in tails.values():
         tail.tell("tail", topics=["orders"])
@@ -89,7 +89,7 @@ def test_a_long_read_outlives_each_node(own_cluster, connect):
     entries = []
     for node in cluster.addresses("east", "http"):
         entries += client.take(100)
-        cluster.run("fault", "restart", node)
+        cluster.must("fault", "restart", node)
     entries += [entry for page in client.pages() for entry in page["entries"]]
     assert [it["stamp"] for it in entries] == [it["stamp"] for it in cluster.read("orders")]
 
@@ -98,8 +98,8 @@ def test_a_context_waits_for_its_causes_and_a_dead_region_refuses(own_cluster, c
     cluster = own_cluster()
     east, far = connect(cluster.urls()), connect(cluster.urls("far"), timeoutMs=3000)
     east.ask("create", topic="orders", shards=4)
-    eventually(lambda: "orders" in cluster.run("topic", "list", "--region", "far"))
-    cluster.run("fault", "split", "east", "far")
+    eventually(lambda: "orders" in cluster.must("topic", "list", "--region", "far"))
+    cluster.must("fault", "split", "east", "far")
     east.stamps(record("orders", "order", "ann"))
     context = east.ask("context")
     with pytest.raises(Failed) as failed:
@@ -108,13 +108,13 @@ def test_a_context_waits_for_its_causes_and_a_dead_region_refuses(own_cluster, c
     patient = connect(cluster.urls("far"))
     patient.stamps(record("orders", "unrelated", "cy"))
     patient.tell("follow", **context)
-    cluster.run("fault", "heal")
+    cluster.must("fault", "heal")
     patient.answer()
     patient.stamps(record("orders", "payment", "bob"))
     assert texts(patient.read("orders", keys=["ann", "bob"])[0]) == ["order", "payment"]
 
     for node in cluster.addresses("far", "http"):
-        cluster.run("fault", "kill", node)
+        cluster.must("fault", "kill", node)
     [outcome] = far.append(record("orders", "never sent", "ann"))
     assert (outcome["error"], outcome["outcome"], outcome["retryable"]) == ("unreachable", "refused", True)
 
@@ -138,7 +138,7 @@ def test_rival_ledgers_never_overdraw_or_pay_twice(own_cluster, language):
         tellers = [pool.submit(ledger, lines) for lines in [transfers[::2], transfers[1::2]] * 2]
         eventually(lambda: len(cluster.read("transfers")) > 5)
         for node in cluster.addresses("east", "http"):
-            cluster.run("fault", "restart", node)
+            cluster.must("fault", "restart", node)
         verdicts = {verdict for teller in tellers for verdict in teller.result()}
     log = [it["data"] for it in cluster.read("transfers")]
     assert len(log) == len(set(log)) == 101

@@ -54,8 +54,8 @@ reader = [{ kind = "poll", rate = 1000, count = 1000, width = 1, clients = 8 }]
 
 def poll(dev, token, seconds, answered):
     """A thousand readers each read from their bookmark to the end, without a pause. Every answer is checked."""
-    Path(dev.root, "polls.toml").write_text(POLLS)
-    arguments = ["bench", f"{dev.root}/polls.toml", "--cluster", dev.file, "--region", "east", "--duration", seconds, "--json"]
+    Path(dev.top, "polls.toml").write_text(POLLS)
+    arguments = ["bench", f"{dev.top}/polls.toml", "--region", "east", "--duration", seconds, "--json"]
     answered.value = json.loads(dev.must(*arguments, token=token))["waits"]["poll"]["count"]
 
 
@@ -93,8 +93,8 @@ def open_bug_a_flood_of_reads_slows_other_tokens(seconds="8", *names):
     os.sched_setaffinity(0, CORES[-2:])
     harmful = []
     with Dev("--direct", "--rtt", "10ms", regions="east,far") as dev:
-        nothing, other = dev.token("prometheus"), dev.token("other", "--append", "0-15")
-        poller = dev.token("poller", "--append", "all", "--read", "all")
+        nothing, other = dev.add_token("prometheus"), dev.add_token("other", "--append", "0-15")
+        poller = dev.add_token("poller", "--append", "all", "--read", "all")
         remote = Appender(dev, "far-1", other, range(16))
         alone, _, _ = watch(dev, other, float(seconds))
         for name in names or ["polls", *FLOODS]:

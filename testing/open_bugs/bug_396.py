@@ -4,13 +4,13 @@ import os
 import time
 
 import sennit
-from dev_cluster import Cluster
+from dev_rig import DevCluster
 
 EXPECTED = "east refuses appends"
 
 
 def open_bug_a_split_refuses_appends_on_disks_with_room():
-    with Cluster("--max-bytes", "256MiB", "--retain-age", "7d", regions="east,central,far") as cluster:
+    with DevCluster("--direct", "--max-bytes", "256MiB", "--retain-age", "7d", regions="east,central,far", port=0, ready_s=60) as cluster:
         cluster.fault("split", "far", "east")
         cluster.fault("split", "far", "central")
         east, sent, refused_since = cluster.connect().session(), 0, None

@@ -1,52 +1,20 @@
 """A private `sennit dev` with TLS and tokens, calls to its HTTP port, and enough of the native protocol for a hostile client."""
-import contextlib, http.client, json, os, shutil, socket, ssl, struct, subprocess, tempfile
+import contextlib, http.client, json, socket, ssl, struct
 import threading, time, tomllib
 
-BIN = os.environ.get("SENNIT", "sennit")
+from dev_rig import DevCluster
 
 
-class Dev:
+class Dev(DevCluster):
+    command_timeout_s = 120
+
     def __init__(self, *args, regions="east", nodes=3):
-        self.root = tempfile.mkdtemp(prefix="sennit-")
-        self.dir = self.root + "/cluster"
-        command = [BIN, "dev", "--dir", self.dir, "--port", "0", "--tls", "--regions", regions, "--nodes", str(nodes)]
-        command += [] if "--lanes" in args else ["--lanes", "16"]
-        self.process = subprocess.Popen([*command, *args], stdout=open(self.root + "/dev.log", "w"), stderr=subprocess.STDOUT)
-        for _ in range(600):
-            if "Ready" in open(self.root + "/dev.log").read() or self.process.poll() is not None:
-                break
-            time.sleep(0.1)
-        if "Ready" not in (log := open(self.root + "/dev.log").read()):
-            self.__exit__()
-            raise RuntimeError(log)
-        self.file = self.dir + "/cluster.toml"
-        self.conf = tomllib.load(open(self.file, "rb"))
+        super().__init__("--tls", *args, regions=regions, nodes=nodes, port=0, ready_s=60)
+        self.conf = tomllib.loads(self.file.read_text())
         self.id, self.lanes = int(self.conf["id"], 16), self.conf["lanes"]
-        self.admin = open(self.dir + "/admin.token").read().strip()
-        self.nodes = {node["name"]: node for region in self.conf["regions"] for node in region["nodes"]}
-        self.tls = ssl.create_default_context(cafile=self.dir + "/authority.pem")
+        self.tls = ssl.create_default_context(cafile=self.dir / "authority.pem")
 
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.process.terminate()
-        try:
-            self.process.wait(30)
-        except subprocess.TimeoutExpired:
-            self.process.kill()
-        shutil.rmtree(self.root, ignore_errors=True)
-
-    def cli(self, *args, token=None, input=None, timeout=120):
-        env = dict(os.environ, SENNIT_CLUSTER=self.file, SENNIT_TOKEN=token or self.admin)
-        return subprocess.run([BIN, *map(str, args)], env=env, capture_output=True, text=True, errors="replace", input=input, timeout=timeout)
-
-    def must(self, *args, **options):
-        done = self.cli(*args, **options)
-        assert done.returncode == 0, (args, done.stderr)
-        return done.stdout
-
-    def token(self, name, *grants):
+    def add_token(self, name, *grants):
         token = self.must("token", "add", name, *grants).strip()
         time.sleep(1.5)
         return token
@@ -59,7 +27,7 @@ class Dev:
         """Returns the status and the body. The status is 0 if there was no answer."""
         connection = self.connection(node, timeout)
         try:
-            connection.request(method, path, body, {"Authorization": "Bearer " + (token or self.admin), **(headers or {})})
+            connection.request(method, path, body, {"Authorization": "Bearer " + (token or self.token), **(headers or {})})
             response = connection.getresponse()
             data = response.read()
         except Exception as error:

@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+# The scripts import the rigs, and `wire` from the tests of Kafka's port.
+LIBRARIES = [str(HERE.parent / "rig"), str(HERE.parent / "kafka")]
 LIMIT_S = 900
 VERDICTS = {0: "fixed", 1: "open"}
 # Python exits with 1 for an exception, which must not count as the bug.
@@ -45,6 +47,7 @@ def run_script(command: list[str], port: int) -> tuple[str, str]:
     """Returns its verdict and its output."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, tempfile.TemporaryFile() as log:
         environment = os.environ | {"PORT": str(port), "PYTHON": sys.executable, "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": folder}
+        environment["PYTHONPATH"] = os.pathsep.join(filter(None, [*LIBRARIES, os.environ.get("PYTHONPATH")]))
         words = [sys.executable, "-u", "-c", CALL, str(HERE / command[0]), *command[1:]]
         with subprocess.Popen(words, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True) as script:
             with suppress(subprocess.TimeoutExpired):

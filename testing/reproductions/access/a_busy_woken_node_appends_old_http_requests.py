@@ -9,16 +9,17 @@ import signal
 import sys
 import time
 
-from secure_cluster import Cluster, main, say
+from script import main, say
+from secure_rig import SecureCluster
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 READERS = int(os.environ.get("READERS", "800"))
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     cluster.must("topic", "create", "prices", "--shards", 1)
-    token = cluster.token("shop", "--append", "prices", "--read", "prices")
+    token = cluster.add_token("shop", "--append", "prices", "--read", "prices")
 
     def request(line, body=""):
         return f"{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
@@ -27,7 +28,7 @@ def case(folder):
     order = []
     for number in range(READERS):
         for key in [None] + [f"key{number}"] * (number % (READERS // 20) == 0):
-            connection = cluster.connect("east-1", 1000)
+            connection = cluster.dial("east-1", 1000)
             began = time.monotonic()
             connection.sendall(read)
             answer = connection.recv(1 << 20)

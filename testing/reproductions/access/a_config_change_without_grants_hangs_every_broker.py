@@ -3,13 +3,15 @@ Another token's Kafka producer must go on working. The control sends as many byt
 import os
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, batch, compact_array, compact_string, main, record, say
+from script import CONTROL, main, say
+from secure_kafka import Kafka, batch, compact_array, compact_string, record
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     cluster.must("topic", "create", "orders", "--shards", 1)
-    nothing, shop = cluster.token("prometheus"), cluster.token("shop", "--append", "orders")
+    nothing, shop = cluster.add_token("prometheus"), cluster.add_token("shop", "--append", "orders")
 
     def produces(node):
         try:

@@ -14,7 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from secure_cluster import CONTROL, Cluster, Kafka, array, batch, main, record, say, string
+from script import CONTROL, main, say
+from secure_kafka import Kafka, array, batch, record, string
+from secure_rig import SecureCluster
 
 RATE, ENTRY_BYTES, SECONDS, CONNECTIONS = 2_000_000, 20_000, 6, 10
 # Half a second's worth may have been saved up.
@@ -23,7 +25,7 @@ ENTRY = base64.b64encode(os.urandom(ENTRY_BYTES * 3 // 4))
 BATCH = batch([record(ENTRY)])
 
 
-def call_http(cluster: Cluster, token: str, method: str, path: str, body: bytes | None, times: int) -> int:
+def call_http(cluster: SecureCluster, token: str, method: str, path: str, body: bytes | None, times: int) -> int:
     connection = http.client.HTTPSConnection("127.0.0.1", cluster.ports["east-1"] + 1000, context=cluster.tls)
     received = 0
     for _ in range(times):
@@ -37,19 +39,19 @@ def call_http(cluster: Cluster, token: str, method: str, path: str, body: bytes 
 # Each flood returns how many bytes it moved.
 
 
-def append_natively(cluster: Cluster, token: str) -> int:
+def append_natively(cluster: SecureCluster, token: str) -> int:
     lines = (base64.b64encode(os.urandom(ENTRY_BYTES * 3 // 4)).decode() for _ in range(ENTRIES))
     cluster.must("append", "--topic", "native", token=token, input="\n".join(lines))
     return ENTRIES * ENTRY_BYTES
 
 
-def append_by_http(cluster: Cluster, token: str) -> int:
+def append_by_http(cluster: SecureCluster, token: str) -> int:
     send = partial(call_http, cluster, token, "POST", "/v1/append?topic=http", ENTRY)
     list(ThreadPoolExecutor(CONNECTIONS).map(send, [ENTRIES // CONNECTIONS] * CONNECTIONS))
     return ENTRIES * ENTRY_BYTES
 
 
-def append_by_kafka(cluster: Cluster, token: str) -> int:
+def append_by_kafka(cluster: SecureCluster, token: str) -> int:
     def send(times: int) -> None:
         producer = Kafka(cluster, "east-1", token)
         for _ in range(times):
@@ -60,17 +62,17 @@ def append_by_kafka(cluster: Cluster, token: str) -> int:
     return ENTRIES * ENTRY_BYTES
 
 
-def read_natively(cluster: Cluster, token: str) -> int:
+def read_natively(cluster: SecureCluster, token: str) -> int:
     """It is from one node, since the region has no other."""
     return len(cluster.must("read", "--topic", "native", token=token))
 
 
-def read_by_http(cluster: Cluster, token: str) -> int:
+def read_by_http(cluster: SecureCluster, token: str) -> int:
     read = partial(call_http, cluster, token, "GET", f"/v1/read?topic=http&limit={ENTRIES // CONNECTIONS}", None)
     return sum(ThreadPoolExecutor(CONNECTIONS).map(read, [1] * CONNECTIONS))
 
 
-def read_by_kafka(cluster: Cluster, token: str) -> int:
+def read_by_kafka(cluster: SecureCluster, token: str) -> int:
     def read(_: int) -> int:
         consumer, received = Kafka(cluster, "east-1", token), 0
         partitions = array([string("kafka") + array([struct.pack(">iqi", 0, 0, 1 << 20)])])
@@ -82,10 +84,10 @@ def read_by_kafka(cluster: Cluster, token: str) -> int:
 
 
 def case(folder: Path) -> list[str]:
-    cluster = Cluster(folder, {"east": 1})
+    cluster = SecureCluster(folder, {"east": 1})
     for topic in "orders", "native", "http", "kafka":
         cluster.must("topic", "create", topic, "--shards", 1)
-    hog, shop = cluster.token("hog", "--append", "all", "--read", "all"), cluster.token("shop", "--append", "orders")
+    hog, shop = cluster.add_token("hog", "--append", "all", "--read", "all"), cluster.add_token("shop", "--append", "orders")
     if not CONTROL:
         cluster.must("token", "quota", "hog", "--append", RATE, "--read", RATE)
         cluster.must("status", "--wait", 10)
@@ -107,7 +109,7 @@ def case(folder: Path) -> list[str]:
     def p99(waits: list[float]) -> float:
         return sorted(waits)[len(waits) * 99 // 100]
 
-    before, moves = quiet_waits_ms(), cluster.log("east-1").count("placing a lane")
+    before, moves = quiet_waits_ms(), cluster.log("east-1").read_text(errors="replace").count("placing a lane")
     for flood in append_natively, append_by_http, append_by_kafka, read_natively, read_by_http, read_by_kafka:
         moved = multiprocessing.RawValue("q")
         run = lambda flood=flood, moved=moved: setattr(moved, "value", flood(cluster, hog))  # noqa: E731
@@ -121,7 +123,7 @@ def case(folder: Path) -> list[str]:
         faults += [f"{flood.__name__} slowed another token"] * (beside > 1.5 * alone)
     for topic in "native", "http", "kafka":
         faults += [f"{topic} has other entries"] * (len(cluster.must("read", "--topic", topic).splitlines()) != ENTRIES)
-    return faults + ["a lane moved"] * (cluster.log("east-1").count("placing a lane") > moves)
+    return faults + ["a lane moved"] * (cluster.log("east-1").read_text(errors="replace").count("placing a lane") > moves)
 
 
 main(case)

@@ -2,13 +2,15 @@
 must be told its records' offsets. In the control, the token may also read the topic."""
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, batch, main, record
+from script import CONTROL, main
+from secure_kafka import Kafka, batch, record
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, flags=("--lanes", 18))
+    cluster = SecureCluster(folder, {"east": 3, "far": 3}, flags=("--lanes", 18))
     cluster.must("--region", "east", "topic", "create", "orders", "--shards", 1)
-    token = cluster.token("shop", "--append", "orders", "--read", "orders" if CONTROL else "none")
+    token = cluster.add_token("shop", "--append", "orders", "--read", "orders" if CONTROL else "none")
     cluster.must("append", "--region", "far", "--topic", "orders", "x")
     while not cluster.must("--region", "east", "read", "--topic", "orders"):
         time.sleep(0.1)

@@ -7,19 +7,20 @@ The trimming token has all that SNAPSHOTS.md asks for, since neither topic has a
 """
 import sys
 
-from secure_cluster import Cluster, main, say
+from script import main, say
+from secure_rig import SecureCluster
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def case(folder):
-    cluster, faults = Cluster(folder), []
+    cluster, faults = SecureCluster(folder), []
     for topic in ("orders", "ledger", "mail"):
         cluster.must("topic", "create", topic, "--shards", 2)
         cluster.must("append", "--topic", topic, "entry")
     own = "orders,ledger,_snapshot.orders,_snapshot.ledger"
-    keeper = cluster.token("keeper", "--read", own, "--append", own, "--trim", own, wait=0)
-    worker = cluster.token("worker", "--read", "orders", "--append", "_group.billing")
+    keeper = cluster.add_token("keeper", "--read", own, "--append", own, "--trim", own, wait=0)
+    worker = cluster.add_token("worker", "--read", "orders", "--append", "_group.billing")
     cluster.must("read", "--topic", "mail", "--group", "mailer")
     for topic, group, token in [("orders", "billing", worker), ("ledger", "mailer", None)]:
         if not CONTROL:

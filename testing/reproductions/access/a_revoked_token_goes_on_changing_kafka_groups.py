@@ -2,14 +2,16 @@
 The groups' commits must survive. The control waits 4 s instead."""
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, array, coordinator, main, say, string
+from script import CONTROL, main, say
+from secure_kafka import Kafka, array, coordinator, string
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     cluster.must("topic", "create", "orders", "--shards", 1)
     cluster.must("append", "--topic", "orders", "x")
-    token = cluster.token("billing", "--read", "orders,_group.billing", "--append", "_group.billing")
+    token = cluster.add_token("billing", "--read", "orders,_group.billing", "--append", "_group.billing")
     node = coordinator(cluster, "billing", token)
     assert Kafka(cluster, node, token).commit("billing", "orders", 1) == 0
 
@@ -25,7 +27,7 @@ def case(folder):
         say(f"DeleteGroups, {waited:.1f} s after the revocation, gave code", answer.take("h")[0])
     except OSError as error:
         say("DeleteGroups:", error)
-    offset = Kafka(cluster, node, cluster.admin).committed("billing", "orders")[0]
+    offset = Kafka(cluster, node, cluster.token).committed("billing", "orders")[0]
     return [] if offset == 1 else [f"a token that was revoked {waited:.1f} s earlier deleted the group's commits (offset {offset})"]
 
 

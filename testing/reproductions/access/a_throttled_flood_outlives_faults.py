@@ -7,15 +7,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from secure_cluster import CONTROL, Cluster, main, say
+from script import CONTROL, main, say
+from secure_rig import SecureCluster
 
 RATE, CLIENTS, ENTRIES = 100_000, 3, 600
 
 
 def case(folder: Path) -> list[str]:
-    cluster = Cluster(folder, {"east": 3}, flags=("--lanes", 3, "--shards", 16))
+    cluster = SecureCluster(folder, {"east": 3}, flags=("--lanes", 3, "--shards", 16))
     cluster.must("topic", "create", "orders", "--shards", 3)
-    hog = cluster.token("hog", "--append", "all", "--read", "all", wait=0)
+    hog = cluster.add_token("hog", "--append", "all", "--read", "all", wait=0)
     cluster.must("token", "quota", "hog", "--append", RATE, "--read", 10 * RATE)
     cluster.must("status", "--wait", 10)
     sent = [[f"{client}-{n}-{base64.b64encode(os.urandom(1500)).decode()}" for n in range(ENTRIES)] for client in range(CLIENTS)]
@@ -23,10 +24,10 @@ def case(folder: Path) -> list[str]:
     def flood(client: int) -> None:
         cluster.must("append", "--topic", "orders", "--key", client, "--timeout", "6s", token=hog, input="\n".join(sent[client]))
 
-    moves = sum(cluster.log(it).count("placing a lane") for it in cluster.ports)
+    moves = sum(cluster.log(it).read_text(errors="replace").count("placing a lane") for it in cluster.ports)
     floods = [ThreadPoolExecutor(1).submit(flood, client) for client in range(CLIENTS)]
     time.sleep(3)
-    faults = ["the quota moved a lane"] * (sum(cluster.log(it).count("placing a lane") for it in cluster.ports) > moves)
+    faults = ["the quota moved a lane"] * (sum(cluster.log(it).read_text(errors="replace").count("placing a lane") for it in cluster.ports) > moves)
     if not CONTROL:
         cluster.processes["east-2"].kill()
         time.sleep(2)

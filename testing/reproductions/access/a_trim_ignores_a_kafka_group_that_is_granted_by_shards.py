@@ -8,22 +8,23 @@ import sys
 import time
 
 from confluent_kafka import Consumer
-from secure_cluster import Cluster, main, say
+from script import main, say
+from secure_rig import SecureCluster
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     cluster.must("topic", "create", "orders", "--shards", 2)
     cluster.must("append", "--topic", "orders", input="\n".join(f"order {n}" for n in range(100)))
     granted = "orders" if CONTROL else "orders/0-1"
-    token = cluster.token("billing", "--read", f"{granted},_group.billing", "--append", "_group.billing")
+    token = cluster.add_token("billing", "--read", f"{granted},_group.billing", "--append", "_group.billing")
 
     def consume(count):
         consumer = Consumer({
             "bootstrap.servers": f"127.0.0.1:{cluster.ports['east-1'] + 2000}", "security.protocol": "SASL_SSL",
-            "ssl.ca.location": str(cluster.dir / "authority.pem"), "sasl.mechanism": "PLAIN", "sasl.username": "token",
+            "ssl.ca.location": str(cluster.home / "authority.pem"), "sasl.mechanism": "PLAIN", "sasl.username": "token",
             "sasl.password": token, "group.id": "billing", "auto.offset.reset": "earliest", "enable.auto.commit": False})
         consumer.subscribe(["orders"])
         got, deadline = 0, time.monotonic() + 15

@@ -10,17 +10,19 @@ import struct
 import sys
 import time
 
-from secure_cluster import Cluster, Kafka, array, batch, main, record, string
+from script import main
+from secure_kafka import Kafka, array, batch, record, string
+from secure_rig import SecureCluster
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 CONSUMERS, PARTITIONS = int(os.environ.get("CONSUMERS", "300")), int(os.environ.get("PARTITIONS", "1000"))
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     cluster.must("topic", "create", "prices", "--shards", 1)
     cluster.must("topic", "create", "wide", "--shards", PARTITIONS)
-    token = cluster.token("shop", "--append", "prices", "--read", "prices,wide")
+    token = cluster.add_token("shop", "--append", "prices", "--read", "prices,wide")
     places = array(struct.pack(">iqi", it, 0, 1 << 20) for it in range(PARTITIONS))
     fetch = (1, 4, struct.pack(">iiiib", -1, 0, 1, 1 << 20, 0) + array([string("wide") + places]))
     producers, order = {}, []

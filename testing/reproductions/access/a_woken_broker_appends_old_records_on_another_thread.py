@@ -10,18 +10,20 @@ import struct
 import sys
 import time
 
-from secure_cluster import Cluster, Kafka, array, batch, main, record, say, string
+from script import main, say
+from secure_kafka import Kafka, array, batch, record, string
+from secure_rig import SecureCluster
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 CONSUMERS, TOPICS = int(os.environ.get("CONSUMERS", "600")), int(os.environ.get("TOPICS", "24"))
 
 
 def case(folder):
-    cluster, wide = Cluster(folder), [f"wide{n}" for n in range(TOPICS)]
+    cluster, wide = SecureCluster(folder), [f"wide{n}" for n in range(TOPICS)]
     cluster.must("topic", "create", "prices", "--shards", 1)
     for name in wide:
         cluster.must("topic", "create", name, "--shards", 1000)
-    token = cluster.token("shop", "--append", "prices", "--read", ",".join(["prices", *wide]))
+    token = cluster.add_token("shop", "--append", "prices", "--read", ",".join(["prices", *wide]))
     request = (3, 1, array(map(string, wide)))
     if "--fetch" in sys.argv:
         places = array(struct.pack(">iqi", it, 0, 1 << 20) for it in range(1000))

@@ -2,20 +2,22 @@
 Either that is refused, or groups work, at the latest after an administrator's repair. The control does not create it."""
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, coordinator, main, say
+from script import CONTROL, main, say
+from secure_kafka import Kafka, coordinator
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     cluster.must("topic", "create", "orders", "--shards", 1)
-    token = cluster.token("loader", "--append", "all")
+    token = cluster.add_token("loader", "--append", "all")
     if not CONTROL:
         say("create:", cluster.run("topic", "create", "_kafka.groups", "--shards", 1, token=token).returncode)
 
     def broken():
         groups, deadline = [f"group-{n}" for n in range(16)], time.monotonic() + 15
         def commits(group):
-            return Kafka(cluster, coordinator(cluster, group, cluster.admin), cluster.admin).commit(group, "orders", 0) == 0
+            return Kafka(cluster, coordinator(cluster, group, cluster.token), cluster.token).commit(group, "orders", 0) == 0
         while (groups := [it for it in groups if not commits(it)]) and time.monotonic() < deadline:
             time.sleep(1)
         return groups

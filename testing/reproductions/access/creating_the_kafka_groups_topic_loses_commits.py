@@ -3,19 +3,21 @@ A group commits, and pauses for longer than that retention. Its coordinator rest
 as groups are kept for 30 days. The control does not create the topic."""
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, coordinator, main, say
+from script import CONTROL, main, say
+from secure_kafka import Kafka, coordinator
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, flags=("--lanes", 4, "--shards", 16, "--retain-age", "5s"))
+    cluster = SecureCluster(folder, flags=("--lanes", 4, "--shards", 16, "--retain-age", "5s"))
     cluster.must("topic", "create", "orders", "--shards", 1, "--retain", "forever")
     cluster.must("append", "--topic", "orders", "x")
-    token = cluster.token("loader", "--append", "all")
+    token = cluster.add_token("loader", "--append", "all")
     if not CONTROL:
         say("create:", cluster.run("topic", "create", "_kafka.groups", "--shards", 16, token=token).returncode)
-    node = coordinator(cluster, "billing", cluster.admin)
-    assert Kafka(cluster, node, cluster.admin).commit("billing", "orders", 1) == 0
-    assert Kafka(cluster, node, cluster.admin).committed("billing", "orders") == (1, "", 0)
+    node = coordinator(cluster, "billing", cluster.token)
+    assert Kafka(cluster, node, cluster.token).commit("billing", "orders", 1) == 0
+    assert Kafka(cluster, node, cluster.token).committed("billing", "orders") == (1, "", 0)
     for _ in range(30):
         cluster.must("append", "--shard", 0, "other traffic")
         time.sleep(1)
@@ -25,7 +27,7 @@ def case(folder):
     cluster.start(node)
     cluster.must("status", "--wait", 60)
     for _ in range(30):
-        offset, _, error = Kafka(cluster, node, cluster.admin).committed("billing", "orders")
+        offset, _, error = Kafka(cluster, node, cluster.token).committed("billing", "orders")
         if error == 0:
             return [] if offset == 1 else [f"the acknowledged commit of offset 1 is now {offset}, with no error"]
         time.sleep(1)

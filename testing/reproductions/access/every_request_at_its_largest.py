@@ -12,7 +12,9 @@ import tomllib
 
 from aiokafka.record.util import calc_crc32c
 from largest_requests import KAFKA, NATIVE, http_requests, numbers, sized
-from secure_cluster import CONTROL, Cluster, Kafka, background, batch, coordinator, main, record, say
+from script import CONTROL, background, main, say
+from secure_kafka import Kafka, batch, coordinator, record
+from secure_rig import SecureCluster
 
 CONNECTIONS, SECONDS, PATIENCE_S = 32, 1.5, 10
 CHOSEN = [it for it in sys.argv[1:] if it != "control"]
@@ -22,7 +24,7 @@ class NativePort:
     max_bytes, requests = 4 << 20, NATIVE
 
     def __init__(self, cluster, node, token):
-        self.socket = cluster.connect(node, 0)
+        self.socket = cluster.dial(node, 0)
         self.input, file = self.socket.makefile("rb"), tomllib.loads(cluster.file.read_text())
         callee = next(it["id"] for it in file["regions"][0]["nodes"] if it["name"] == node)
         layout = numbers(file["shards"], file["lanes"], file["max_entry_bytes"], file.get("stagger", 0), 0)
@@ -63,7 +65,7 @@ class HttpPort:
     max_bytes = 17 << 20
 
     def __init__(self, cluster, node, token):
-        self.socket = cluster.connect(node, 1000)
+        self.socket = cluster.dial(node, 1000)
         self.input = self.socket.makefile("rb")
 
     @staticmethod
@@ -158,13 +160,13 @@ def flood(connect, request):
 
 
 def case(folder):
-    cluster = Cluster(folder, memory_mib=3072)
+    cluster = SecureCluster(folder, memory_mib=3072)
     cluster.must("admin", "set", "--retain-bytes", "256MiB")
     for topic, shards in {"own": 4, "other": 1, "wide": 1024}.items():
         cluster.must("topic", "create", topic, "--shards", shards)
     granted = "0-7,own,wide,_group.mine,_snapshot.mine"
-    tokens = {"no grants": cluster.token("none"), "grants": cluster.token("some", "--append", granted, "--read", granted, "--trim", "0-7,own")}
-    other = cluster.token("other", "--append", "8,other")
+    tokens = {"no grants": cluster.add_token("none"), "grants": cluster.add_token("some", "--append", granted, "--read", granted, "--trim", "0-7,own")}
+    other = cluster.add_token("other", "--append", "8,other")
     node, faults = coordinator(cluster, "mine", tokens["grants"]), []
     bookmark = cluster.http(node, "GET", "/v1/read?topic=own")[1]["bookmark"]
     HttpPort.requests = http_requests(cluster.http(node, "GET", "/openapi.json")[1], bookmark)

@@ -4,15 +4,16 @@ The control's token names the topic.
 """
 import sys
 
-from secure_cluster import Cluster, main
+from script import main
+from secure_rig import SecureCluster
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def case(folder):
-    cluster, granted = Cluster(folder), "orders" if CONTROL else "orders/0-3"
+    cluster, granted = SecureCluster(folder), "orders" if CONTROL else "orders/0-3"
     cluster.must("topic", "create", "orders", "--shards", 4)
-    token = cluster.token("shop", "--append", granted, "--read", granted)
+    token = cluster.add_token("shop", "--append", granted, "--read", granted)
     cluster.must("append", "--topic", "orders", "--key", "ann", "order", token=token)
     cluster.must("read", "--topic", "orders", "--key", "ann", token=token)
     answers = {path: cluster.http("east-1", method, f"{path}?topic=orders&key=ann", token=token)[0]

@@ -8,7 +8,7 @@ import json
 import struct
 
 from aiokafka.record.util import calc_crc32c
-from secure_cluster import array, record, string, unsigned
+from secure_kafka import array, record, string, unsigned
 
 
 def numbers(*values): return b"".join(map(unsigned, values))

@@ -5,12 +5,14 @@ import struct
 import sys
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, compact_array, compact_string, main, say
+from script import CONTROL, main, say
+from secure_kafka import Kafka, compact_array, compact_string
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, memory_mib=3072)
-    nothing = cluster.token("prometheus")
+    cluster = SecureCluster(folder, memory_mib=3072)
+    nothing = cluster.add_token("prometheus")
     name = compact_string(("ordinary" if CONTROL else "_merged.") + "x" * 500_000)
     if "fetch" in sys.argv:
         partitions = compact_array([struct.pack(">iiqiqi", 1, -1, 0, -1, -1, 1024) + b"\0"] * 16_000)

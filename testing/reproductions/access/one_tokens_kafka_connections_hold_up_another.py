@@ -9,7 +9,9 @@ import statistics
 import time
 
 from largest_requests import KAFKA
-from secure_cluster import CONTROL, Cluster, Kafka, background, batch, main, record, say
+from script import CONTROL, background, main, say
+from secure_kafka import Kafka, batch, record
+from secure_rig import SecureCluster
 
 CONNECTIONS, TOPICS, APPENDS = 200, 2000, 5
 
@@ -17,9 +19,9 @@ CONNECTIONS, TOPICS, APPENDS = 200, 2000, 5
 def case(folder):
     # On four cores or fewer a broker has two threads, so the machine's size does not matter.
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
-    cluster = Cluster(folder, {"east": 1})
+    cluster = SecureCluster(folder, {"east": 1})
     cluster.must("topic", "create", "orders", "--shards", 1)
-    stranger, shop = cluster.token("stranger"), cluster.token("shop", "--append", "orders")
+    stranger, shop = cluster.add_token("stranger"), cluster.add_token("shop", "--append", "orders")
     request, answers = KAFKA["Fetch, topics"](TOPICS), []
     producer = Kafka(cluster, "east-1", shop, timeout=100)
     assert producer.produce("orders", batch([record(b"first")])) == 0

@@ -2,19 +2,20 @@
 The node has 3 GiB, and must stay up. The control's batches are as long, and are malformed in another way."""
 import time
 
-from secure_cluster import CONTROL, Cluster, main, say
+from script import CONTROL, main, say
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, memory_mib=3072)
+    cluster = SecureCluster(folder, memory_mib=3072)
     cluster.must("topic", "create", "orders", "--shards", 1)
-    token = cluster.token("shop", "--append", "orders")
+    token = cluster.add_token("shop", "--append", "orders")
     body = (b'[?' if CONTROL else b'["') + b"\x7f" * 16_000_000 + b'"]'
     head = f"POST /v1/append/batch?topic=orders HTTP/1.1\r\nHost: east-1\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
     connections = []
     for sent in range(1, 41):
         try:
-            connections.append(cluster.connect("east-1", 1000))
+            connections.append(cluster.dial("east-1", 1000))
             connections[-1].sendall(head.encode() + body)
             answer = connections[-1].recv(300)
         except OSError as error:

@@ -2,12 +2,14 @@
 The node has 3 GiB, and must stay up. The control reads each answer."""
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, compact_array, main, say
+from script import CONTROL, main, say
+from secure_kafka import Kafka, compact_array
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, memory_mib=3072)
-    nothing = cluster.token("prometheus")
+    cluster = SecureCluster(folder, memory_mib=3072)
+    nothing = cluster.add_token("prometheus")
     request = compact_array([b"\4\1\0\0"] * 250_000) + b"\0\0\0"
     connections = []
     for opened in range(1, 61):

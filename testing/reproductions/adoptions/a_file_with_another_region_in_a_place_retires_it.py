@@ -7,19 +7,20 @@ import re
 import shutil
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, PORT, main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16)).deploy()
-    copy = shutil.copy(cluster.file, cluster.prod / "copy.toml")
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16)).deploy()
+    copy = shutil.copy(cluster.file, cluster.home / "copy.toml")
     cluster.add_region("far", cluster.nodes())
     cluster.must("status", "--wait", 60)
     if CONTROL:
         shutil.copy(cluster.file, copy)
     cluster.must("append", "--region", "far", "--shard", 1, "before")
     for number in range(3):
-        cluster.must("add-node", "north", f"127.0.0.1:{cluster.first_port + 20 + number}", file=copy)
+        cluster.must("add-node", "north", f"127.0.0.1:{PORT + 20 + number}", file=copy)
     say(re.findall(r'name = "(\w+)"', copy.read_text()))
     cluster.stop(*cluster.nodes("far"))
     time.sleep(4)

@@ -9,17 +9,18 @@ import signal
 import sys
 import time
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16)).deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16)).deploy()
     stale = cluster.file.read_text()
     cluster.add_region("far", cluster.nodes())
     cluster.must("status", "--wait", 60)
-    newest = shutil.copy(cluster.file, cluster.prod / "newest.toml")
+    newest = shutil.copy(cluster.file, cluster.home / "newest.toml")
     cluster.file.write_text(stale)
     north = [cluster.add_node("north") for _ in range(3)]
     cluster.install(*north)

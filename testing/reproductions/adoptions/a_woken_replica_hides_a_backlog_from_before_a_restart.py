@@ -10,13 +10,14 @@ import signal
 import sys
 import time
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 1}, relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 1}, relayed=True).deploy()
     fast, paused = cluster.nodes("east")[:2], [] if CONTROL else ["east-3"]
     cluster.stop(*fast)
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]

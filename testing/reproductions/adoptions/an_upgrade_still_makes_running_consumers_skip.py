@@ -11,18 +11,19 @@ import sys
 import time
 
 from confluent_kafka import Consumer, Producer
-from rig import CONTROL, Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, background, main, say, wait_until
 
 COUNT = 60
 
 
 def case(folder):
     first = os.environ["SENNIT" if CONTROL else "LAST_RELEASE"]
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16), program=first).deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16), program=first).deploy()
     cluster.must("topic", "create", "orders", "--shards", COUNT)
     settings = {
         "bootstrap.servers": ",".join(f"127.0.0.1:{port + 2000}" for port in cluster.ports.values()),
-        **{"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.prod / "authority.pem"), "log_level": 0},
+        **{"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.home / "authority.pem"), "log_level": 0},
         **{"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": cluster.token},
     }
     producer, got, acked, held = Producer({**settings, "enable.idempotence": True}), set(), set(), {}

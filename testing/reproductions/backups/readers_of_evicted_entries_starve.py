@@ -11,7 +11,9 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 
-from backup_rig import CONTROL, Cluster, main, offsets, say, wait_until
+from backup_rig import BackupCluster
+from node_rig import next_port
+from script import CONTROL, main, say, wait_until
 
 objects, served, delay = {}, [], [0]
 
@@ -65,17 +67,17 @@ class S3(BaseHTTPRequestHandler):
 def case(folder):
     from confluent_kafka import Consumer, TopicPartition
 
-    port, count = int(os.environ["PORT"]) + next(offsets), 20_000
+    port, count = next_port(), 20_000
     ThreadingHTTPServer.request_queue_size, ThreadingHTTPServer.handle_error = 256, lambda *_: None
     threading.Thread(target=ThreadingHTTPServer(("127.0.0.1", port), S3).serve_forever, daemon=True).start()
     os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
     config = '[tuning]\nupload_after = "1s"\n[storage]\ncache_bytes = "256KiB"\n' + ("" if CONTROL else 'local_bytes = "4MiB"\n')
-    cluster = Cluster(folder, "old", {"east": 3}, config).found(bucket=f"s3://log/prod?endpoint=http://127.0.0.1:{port}&region=us-east-1")
+    cluster = BackupCluster(folder, "old", {"east": 3}, config).found("--bucket", f"s3://log/prod?endpoint=http://127.0.0.1:{port}&region=us-east-1", has_bucket=False)
     cluster.must("topic", "create", "orders", "--shards", 128)
     for first in range(0, count, 200):
         lines = "".join(json.dumps({"key": str(n), "data": os.urandom(500).hex()}) + "\n" for n in range(first, first + 200))
         cluster.must("append", "--topic", "orders", "--input", "json", input=lines)
-    assert wait_until(lambda: "has everything" in cluster.run("status").stdout, 60)
+    assert wait_until(lambda: "has everything" in cluster.run("status").stdout, 60, every=0.2)
     time.sleep(6)
     stored, delay[0] = sum(map(len, objects.copy().values())), 0.2
     served.clear()
@@ -94,7 +96,7 @@ def case(folder):
     for number in range(len(got)):
         threading.Thread(target=replay, args=[number], daemon=True).start()
     due = [count - 128 * (3 + 7 * number) for number in range(len(got))]
-    is_done = wait_until(lambda: got == due, 60)
+    is_done = wait_until(lambda: got == due, 60, every=0.2)
     words = f"{got} of {sum(due)} records in {time.monotonic() - start:.1f} s, {len(served)} GETs, {sum(served) >> 20} MiB from a bucket of {stored >> 20} MiB"
     say("Kafka's consumers:", words)
     assert is_done or sum(served) > len(got) * stored, "it was slow for another reason"

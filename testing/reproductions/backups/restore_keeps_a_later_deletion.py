@@ -6,11 +6,12 @@ The application had copied them to a new topic before it deleted the old one, an
 """
 import time
 
-from backup_rig import CONTROL, Cluster, main, say, wait_until
+from backup_rig import BackupCluster
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    old = Cluster(folder, "old", {"east": 3}, config="").found()
+    old = BackupCluster(folder, "old", {"east": 3}, config="").found()
     lines = "".join(f"entry-{n}\n" for n in range(100))
     for topic in ("orders", "ledger"):
         old.must("topic", "create", topic, "--shards", 4, "--retain", "forever")
@@ -19,11 +20,11 @@ def case(folder):
         return {it for it in old.buckets.rglob("*") if it.is_file() and not {"manifests", "cutoffs"} & set(it.parts)}
     def is_backed_up():
         return (done := old.run("status")).returncode == 0 and "has everything" in done.stdout
-    assert wait_until(is_backed_up, 100)
+    assert wait_until(is_backed_up, 100, every=0.2)
     # Begin just after an upload, so that the next is 35 s away.
     before = objects()
     old.must("append", "--shard", 0, "tick")
-    assert wait_until(lambda: objects() - before, 60) and wait_until(is_backed_up, 60)
+    assert wait_until(lambda: objects() - before, 60, every=0.2) and wait_until(is_backed_up, 60, every=0.2)
     say("status is healthy, and the bucket has everything")
     for topic in ("orders", "ledger"):
         old.must("topic", "create", f"{topic}-v2", "--shards", 4, "--retain", "forever")

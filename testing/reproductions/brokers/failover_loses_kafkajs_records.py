@@ -9,7 +9,8 @@ import subprocess
 import sys
 import time
 
-from kafka_rig import CLEAN_UPS, CONTROL, Cluster, main
+from kafka_rig import KafkaCluster
+from script import CLEAN_UPS, CONTROL, judge
 
 PROGRAM = """
 const { Kafka, logLevel } = require('kafkajs')
@@ -29,7 +30,7 @@ const { Kafka, logLevel } = require('kafkajs')
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4)
+    cluster = KafkaCluster(regions="east", nodes=4)
     east = cluster.kafka()
     east.create("orders", 8)
     leader = east.admin.list_topics("orders", 10).topics["orders"].partitions[0].leader
@@ -40,15 +41,15 @@ def test():
     time.sleep(4)
     if not CONTROL:
         if "kill" not in sys.argv:
-            cluster.run("fault", "pause", node)
+            cluster.must("fault", "pause", node)
             time.sleep(2)
         cluster.fault("kill", node)
     assert producer.wait(120) == 0
     sent = set(open(f"{cluster.top}/sent").read().split())
-    lost = sent - set(re.findall(r"record-\d+-\d+", cluster.run("read", "--topic", "orders")))
+    lost = sent - set(re.findall(r"record-\d+-\d+", cluster.must("read", "--topic", "orders")))
     assert sent
     print(f"{len(lost)} of {len(sent)} records whose send succeeded are missing")
     return bool(lost)
 
 
-main(test)
+judge(test)

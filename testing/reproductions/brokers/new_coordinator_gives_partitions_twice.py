@@ -4,11 +4,12 @@ so no record may go to both. With `control` another node is paused.
 
 import time
 
-from kafka_rig import CONTROL, Cluster, Kafka, Member, eventually, main
+from kafka_rig import Kafka, KafkaCluster, Member, eventually
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4)
+    cluster = KafkaCluster(regions="east", nodes=4)
     east = cluster.kafka()
     east.create("orders", 8)
     first = Member(east, "billing", "orders", auto_offset_reset="earliest")
@@ -35,4 +36,4 @@ def test():
     return bool(both)
 
 
-main(test)
+judge(test)

@@ -9,11 +9,13 @@ import subprocess
 import sys
 import time
 
-from kafka_rig import BINARY, CLEAN_UPS, CONTROL, Cluster, Wire, eventually, main
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster, eventually
+from script import BINARY, CLEAN_UPS, CONTROL, judge
 
 
 def test():
-    cluster = Cluster(regions="east")
+    cluster = KafkaCluster(regions="east")
     clock = f"{cluster.top}/clock"
 
     def set_clock(offset):
@@ -28,7 +30,7 @@ def test():
     command = [BINARY, "node", "--config", f"{cluster.dir}/east-1/node.toml"]
     node = subprocess.Popen(command, env=os.environ | faked, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     CLEAN_UPS.append(lambda: (node.kill(), node.wait()))
-    cluster.run("status", "--wait", 60)
+    cluster.must("status", "--wait", 60)
     time.sleep(10)
     east = cluster.kafka()
     east.create("orders")
@@ -56,11 +58,11 @@ def test():
     node.wait()
     for name in cluster.nodes:
         cluster.fault("restart", name)
-        cluster.run("status", "--wait", 60)
+        cluster.must("status", "--wait", 60)
     brokers = [Wire(it["kafka"]) for it in cluster.nodes.values()]
     still = [group for group in groups if committed(group) < 10]
     print(f"after a rolling restart, {len(still)} have none")
     return bool(lost or still)
 
 
-main(test)
+judge(test)

@@ -5,7 +5,8 @@ In either order the topic is then compacted, and so keeps every record. With `co
 import time
 
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
-from kafka_rig import CONTROL, Cluster, main
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 
 def alter(kafka, topic, name, value):
@@ -17,7 +18,7 @@ def alter(kafka, topic, name, value):
 
 
 def test():
-    cluster = Cluster(regions="east")
+    cluster = KafkaCluster(regions="east")
     one, other, topics = cluster.kafka(), cluster.kafka(), [f"table-{n}" for n in range(20)]
     for n, topic in enumerate(topics):
         one.create(topic)
@@ -32,4 +33,4 @@ def test():
     return bool(emptied)
 
 
-main(test)
+judge(test)

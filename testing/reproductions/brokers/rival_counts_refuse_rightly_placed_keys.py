@@ -5,16 +5,17 @@ KAFKA.md says must have every record accepted, in both regions. With `control` b
 import collections
 import time
 
-from kafka_rig import CONTROL, Cluster, main
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster()
+    cluster = KafkaCluster()
     cluster.fault("split", "east", "far")
     for region, shards in ("east", 12 if CONTROL else 4), ("far", 12):
-        cluster.run("--region", region, "topic", "create", "orders", "--shards", shards)
+        cluster.must("--region", region, "topic", "create", "orders", "--shards", shards)
     cluster.fault("heal")
-    cluster.run("status", "--wait", 60)
+    cluster.must("status", "--wait", 60)
     time.sleep(5)
     refused = 0
     for region in "east", "far":
@@ -27,4 +28,4 @@ def test():
     return refused > 0
 
 
-main(test)
+judge(test)

@@ -9,12 +9,14 @@ import struct
 import sys
 import time
 
-from kafka_rig import CONTROL, Cluster, Wire, main
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4)
-    cluster.run("topic", "create", "orders", "--shards", 1)
+    cluster = KafkaCluster(regions="east", nodes=4)
+    cluster.must("topic", "create", "orders", "--shards", 1)
     if "http" in sys.argv:
         host, port = cluster.nodes["east-4"]["http"].split(":")
         caller, line = socket.create_connection((host, int(port))), f" /v1/topics/orders HTTP/1.1\r\nHost: {host}:{port}\r\n\r\n"
@@ -31,16 +33,16 @@ def test():
     caller.sendall(request)
     time.sleep(5)
     caller.close()
-    cluster.run("topic", "delete", "orders", "--yes")
-    cluster.run("topic", "create", "orders", "--shards", 1)
-    cluster.run("append", "--topic", "orders", input="record\n" * 100)
+    cluster.must("topic", "delete", "orders", "--yes")
+    cluster.must("topic", "create", "orders", "--shards", 1)
+    cluster.must("append", "--topic", "orders", input="record\n" * 100)
     time.sleep(10)
     cluster.paused.clear()
     cluster.fault("restart" if CONTROL else "resume", "east-4")
     time.sleep(8)
-    left = cluster.run("read", "--topic", "orders").count("record") if "orders" in cluster.run("topic", "list") else 0
+    left = cluster.must("read", "--topic", "orders").count("record") if "orders" in cluster.must("topic", "list") else 0
     print(f"{left} of the new topic's 100 records are left")
     return left < 100
 
 
-main(test)
+judge(test)

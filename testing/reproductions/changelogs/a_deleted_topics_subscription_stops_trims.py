@@ -4,11 +4,12 @@ and lists no commit, so it must not hold back a trim of it. With `control`, the 
 
 import time
 
-from kafka_rig import CONTROL, Cluster, eventually, main
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 
 def test():
-    cluster, new = Cluster(regions="east"), "other" if CONTROL else "orders"
+    cluster, new = KafkaCluster(regions="east"), "other" if CONTROL else "orders"
     kafka = cluster.kafka()
     kafka.create("orders")
     kafka.send("orders", range(5))
@@ -19,11 +20,11 @@ def test():
     kafka = cluster.kafka()
     kafka.send(new, range(5))
     print("the group's commits:", kafka.committed("billing"))
-    cluster.run("read", "--topic", new, "--bookmark", "place")
-    cluster.run("snapshot", "save", "state", "--bookmark", "place", input="state")
-    print(cluster.run("snapshot", "trim", "state", "--topic", new).splitlines()[0])
+    cluster.must("read", "--topic", new, "--bookmark", "place")
+    cluster.must("snapshot", "save", "state", "--bookmark", "place", input="state")
+    print(cluster.must("snapshot", "trim", "state", "--topic", new).splitlines()[0])
     first, end = kafka.range(new)
     return first < end
 
 
-main(test)
+judge(test)

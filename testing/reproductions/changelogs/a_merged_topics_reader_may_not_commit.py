@@ -2,17 +2,19 @@
 With `control`, the token names the topics."""
 import struct
 
-from secure_cluster import CONTROL, Cluster, Kafka, array, coordinator, main, string
+from script import CONTROL, main
+from secure_kafka import Kafka, array, coordinator, string
+from secure_rig import SecureCluster
 
 MERGED = "_merged.orders__payments"
 
 
 def case(folder):
-    cluster = Cluster(folder)
+    cluster = SecureCluster(folder)
     for topic in "orders", "payments":
         cluster.must("topic", "create", topic, "--shards", 2)
     shards = "orders,payments" if CONTROL else "orders/0-1,payments/0-1"
-    token = cluster.token("shop", "--read", f"{shards},_group.billing", "--append", "_group.billing")
+    token = cluster.add_token("shop", "--read", f"{shards},_group.billing", "--append", "_group.billing")
     cluster.must("append", "--shard", "orders/0", "hello")
     broker = Kafka(cluster, coordinator(cluster, "billing", token), token)
     wanted = array([string(MERGED) + array([struct.pack(">iqi", 0, 0, 9999)])])

@@ -7,7 +7,9 @@ With `control`, no instance starts in far.
 
 import time
 
-from kafka_rig import CONTROL, Cluster, Program, eventually, folder, java_program, main
+from kafka_programs import Program, java_program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, folder, judge
 
 JAVA = r"""
 import java.util.Properties;
@@ -53,7 +55,7 @@ def pay(kafka, accounts):
 
 
 def test():
-    java, cluster = java_program(JAVA), Cluster()
+    java, cluster = java_program(JAVA), KafkaCluster()
     east, far = cluster.kafka(), cluster.kafka("far")
     east.create("payments")
     pay(east, range(10))
@@ -65,15 +67,15 @@ def test():
     # Streams now tries to purge the topic.
     time.sleep(8)
     home.stop()
-    cluster.run("group", "move", "sums", "--kafka", "--region", "far", "--force")
+    cluster.must("group", "move", "sums", "--kafka", "--region", "far", "--force")
     if not CONTROL:
         moved = Program(*java, far.bootstrap, folder())
         eventually(lambda: any("StreamThread" in it.client_id for it in far.describe("sums").members))
         moved.kill()
     cluster.fault("heal")
-    cluster.run("status", "--wait", 60)
+    cluster.must("status", "--wait", 60)
     time.sleep(2)
-    cluster.run("group", "move", "sums", "--kafka", "--region", "east")
+    cluster.must("group", "move", "sums", "--kafka", "--region", "east")
     back = Program(*java, east.bootstrap, folder())
     pay(east, [10])
     eventually(lambda: back.all("total"), 60)
@@ -84,4 +86,4 @@ def test():
     return total < 11
 
 
-main(test)
+judge(test)

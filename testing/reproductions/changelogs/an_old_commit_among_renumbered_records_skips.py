@@ -7,20 +7,19 @@ import os
 import subprocess
 import time
 
-import kafka_rig
-from kafka_rig import CONTROL, Cluster, eventually, main
+from kafka_rig import KafkaCluster, eventually
+from script import BINARY, CONTROL, judge
 
 
 def upgrade(cluster):
     cluster.close()
-    kafka_rig.BINARY, log = os.environ["SENNIT"], f"{cluster.top}/new.log"
-    cluster.process = subprocess.Popen([kafka_rig.BINARY, *cluster.process.args[1:]], stdout=open(log, "w"), stderr=subprocess.STDOUT)
+    cluster.program, log = BINARY, f"{cluster.top}/new.log"
+    cluster.process = subprocess.Popen([BINARY, *cluster.process.args[1:]], stdout=open(log, "w"), stderr=subprocess.STDOUT)
     eventually(lambda: "Ready" in open(log).read(), 90)
 
 
 def test():
-    kafka_rig.BINARY = os.environ["RELEASE_0_5"]
-    cluster = Cluster()
+    cluster = KafkaCluster(program=os.environ["RELEASE_0_5"])
     east, far = cluster.kafka(), cluster.kafka("far")
     far.first_offset = 0
     east.create("orders")
@@ -29,12 +28,12 @@ def test():
     cluster.fault("split", "east", "far")
     east.send("orders", [f"e{it}" for it in range(100)])
     far.send("orders", [f"f{it}" for it in range(100)])
-    cluster.run("read", "--topic", "orders", "--region", "east", "--bookmark", "place")
+    cluster.must("read", "--topic", "orders", "--region", "east", "--bookmark", "place")
     cluster.fault("heal")
     eventually(lambda: far.range("orders")[1] == 200)
     assert len(far.work("billing", "orders", 50, auto_offset_reset="earliest")) == 50
     if not CONTROL:
-        cluster.run("trim", "--topic", "orders", "--region", "far", "--before", "place")
+        cluster.must("trim", "--topic", "orders", "--region", "far", "--before", "place")
     upgrade(cluster)
     far = cluster.kafka("far")
     far.first_offset = 0
@@ -46,4 +45,4 @@ def test():
 
 
 if __name__ == "__main__":
-    main(test)
+    judge(test)

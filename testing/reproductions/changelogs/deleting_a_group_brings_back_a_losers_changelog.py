@@ -7,7 +7,9 @@ import struct
 import threading
 import time
 
-from kafka_rig import CONTROL, Cluster, Wire, eventually, main
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 LOG, text = "sums-store-changelog", Wire.text
 
@@ -69,7 +71,7 @@ def fetched(kafka, client):
 
 
 def test():
-    cluster, restorer = Cluster(), "one-StateUpdater-1-restore-consumer"
+    cluster, restorer = KafkaCluster(), "one-StateUpdater-1-restore-consumer"
     east, far = cluster.kafka(), cluster.kafka("far")
     for topic in "in", LOG:
         east.create(topic)
@@ -80,7 +82,7 @@ def test():
     cluster.fault("split", "east", "far")
     home.work(2)
     home.leave()
-    cluster.run("group", "move", "sums", "--kafka", "--region", "far", "--force")
+    cluster.must("group", "move", "sums", "--kafka", "--region", "far", "--force")
     moved = Instance(far)
     moved.work(50)
     cluster.fault("heal")
@@ -95,4 +97,4 @@ def test():
     return restored != [1, 50]
 
 
-main(test)
+judge(test)

@@ -8,12 +8,13 @@ must get every record.
 import threading
 import time
 
-from confluent_kafka import ConsumerGroupState
-from kafka_rig import CONTROL, Cluster, Kafka, KafkaException, Member, eventually, main
+from confluent_kafka import ConsumerGroupState, KafkaException
+from kafka_rig import Kafka, KafkaCluster, Member, eventually
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4)
+    cluster = KafkaCluster(regions="east", nodes=4)
     east = cluster.kafka()
     east.create("orders")
     member = Member(east, "billing", "orders")
@@ -57,4 +58,4 @@ def test():
     return seemed_empty or bool(missed)
 
 
-main(test)
+judge(test)

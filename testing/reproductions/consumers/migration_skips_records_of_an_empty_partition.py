@@ -6,11 +6,13 @@ After step 3 the group, with the default auto.offset.reset, must get every recor
 
 import time
 
-from kafka_rig import CONTROL, Cluster, apache_kafka, eventually, folder, java, main, mirror_maker
+from apache_rig import java, lone_apache_broker, mirror_maker
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, folder, judge
 
 
 def test():
-    kafka, sennit = apache_kafka(), Cluster(regions="east").kafka()
+    kafka, sennit = lone_apache_broker(), KafkaCluster(regions="east").kafka()
     kafka.create("orders", 2)
     for partition in 0, 1:
         kafka.send("orders", range(10), partition)
@@ -36,4 +38,4 @@ def test():
     return bool(missed)
 
 
-main(test)
+judge(test)

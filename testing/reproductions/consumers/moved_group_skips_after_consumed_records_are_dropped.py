@@ -10,12 +10,13 @@ written. The group moves to another region, and must get those ten: "A group tha
 import sys
 import time
 
-from kafka_rig import CONTROL, Cluster, eventually, main
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 
 def test():
     how = next((it for it in ("delete", "region") if it in sys.argv), "retention")
-    cluster = Cluster(*(["--retain-age", "40s"] if how == "region" else []))
+    cluster = KafkaCluster(*(["--retain-age", "40s"] if how == "region" else []))
     east, far = cluster.kafka("east"), cluster.kafka("far")
     east.create("orders", **({"retention_ms": 40_000} if how == "retention" else {}))
     east.send("orders", [f"old-{n}" for n in range(10)])
@@ -38,4 +39,4 @@ def test():
     return not set(new) <= set(got)
 
 
-main(test)
+judge(test)

@@ -8,11 +8,12 @@ No record may then be processed by both regions at once, since nobody forced a m
 import sys
 import time
 
-from kafka_rig import CONTROL, Cluster, Member, eventually, main
+from kafka_rig import KafkaCluster, Member, eventually
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster(nodes=4)
+    cluster = KafkaCluster(nodes=4)
     east, far = cluster.kafka("east"), cluster.kafka("far")
     east.create("orders", 8)
     worker = Member(east, "billing", "orders", auto_offset_reset="earliest")
@@ -47,4 +48,4 @@ def test():
     return bool(both)
 
 
-main(test)
+judge(test)

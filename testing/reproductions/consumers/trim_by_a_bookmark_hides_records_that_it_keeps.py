@@ -7,11 +7,12 @@ The group then moves to far, with auto.offset.reset=earliest, and must get far's
 
 import re
 
-from kafka_rig import CONTROL, Cluster, eventually, main
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster()
+    cluster = KafkaCluster()
     east, far = cluster.kafka("east"), cluster.kafka("far")
     east.create("orders")
     east.send("orders", ["first"])
@@ -22,13 +23,13 @@ def test():
     far.send("orders", wanted)
     east.send("orders", [f"east-{n}" for n in range(5)])
     assert len(east.work("billing", "orders", 5)) == 5
-    assert "far-" not in cluster.run("read", "--topic", "orders", "--bookmark", "saved", "--region", "east")
+    assert "far-" not in cluster.must("read", "--topic", "orders", "--bookmark", "saved", "--region", "east")
     cluster.fault("heal")
     eventually(lambda: east.range("orders") == far.range("orders") == (0, 106))
     if not CONTROL:
         for region in "east", "far":
-            cluster.run("trim", "--topic", "orders", "--before", "saved", "--region", region)
-    native = set(re.findall(r"far-\d+", cluster.run("read", "--topic", "orders", "--from", "oldest", "--region", "far")))
+            cluster.must("trim", "--topic", "orders", "--before", "saved", "--region", region)
+    native = set(re.findall(r"far-\d+", cluster.must("read", "--topic", "orders", "--from", "oldest", "--region", "far")))
     assert native == set(wanted)
     print("`sennit read` in far has all 100; Kafka's range is", east.range("orders"), "in east, and", far.range("orders"), "in far")
     print("the commit is", east.committed("billing"), "in east, and", far.committed("billing"), "in far")
@@ -39,4 +40,4 @@ def test():
     return any(missed.values())
 
 
-main(test)
+judge(test)

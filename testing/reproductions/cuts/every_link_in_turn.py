@@ -14,8 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-import rig
 import sennit
+from cut_rig import CutCluster
+from plain_rig import run
 
 SHARDS, REGIONS = list(range(5)), ["east", "far"]
 DEAD_CLIENT_S, LOCAL_S, FLOW_S, BACKLOG_S = 2, 2, 1, 5
@@ -44,7 +45,7 @@ class Append:
 
 
 class Load:
-    def __init__(self, cluster: rig.Cluster) -> None:
+    def __init__(self, cluster: CutCluster) -> None:
         self.cluster, self.stopped = cluster, threading.Event()
         self.appends: dict[str, Append] = {}
         self.tails: dict[str, list[str]] = {region: [] for region in REGIONS}
@@ -98,7 +99,7 @@ class Load:
                     self.faults.append(f"{region}'s shard {shard} differs from its tail")
 
 
-def use_gateway(cluster: rig.Cluster, node: str) -> str | None:
+def use_gateway(cluster: CutCluster, node: str) -> str | None:
     """Returns what went wrong."""
     name, shards, began = f"http-{node}-{now()}", ",".join(map(str, SHARDS)), now()
     try:
@@ -110,7 +111,7 @@ def use_gateway(cluster: rig.Cluster, node: str) -> str | None:
     return None if status == 200 else f"the gateway of {node} gave {status} after {now() - began:.1f} s: {answer}"
 
 
-def try_cut(cluster: rig.Cluster, load: Load, ends: tuple[str, str], links: set[tuple[str, str]]) -> None:
+def try_cut(cluster: CutCluster, load: Load, ends: tuple[str, str], links: set[tuple[str, str]]) -> None:
     doomed = subprocess.Popen([sys.executable, "-c", DOOMED, cluster.file, str(now())], stdout=subprocess.PIPE)
     try:
         doomed.stdout.readline()
@@ -149,7 +150,7 @@ def try_cut(cluster: rig.Cluster, load: Load, ends: tuple[str, str], links: set[
 
 def scenario(is_control: bool) -> bool:
     signal.alarm(900)
-    cluster = rig.Cluster({"east": 5, "far": 3}, len(SHARDS), lambda a, b: "east" in a + b)
+    cluster = CutCluster({"east": 5, "far": 3}, len(SHARDS), lambda a, b: "east" in a + b)
     load = Load(cluster)
     chosen = [it.split("-") for it in os.environ["LINKS"].split(",")] if "LINKS" in os.environ else None
     for pair in chosen or itertools.combinations("12345", 2):
@@ -161,4 +162,4 @@ def scenario(is_control: bool) -> bool:
     return bool(load.faults)
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

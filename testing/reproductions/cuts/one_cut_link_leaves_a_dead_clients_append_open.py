@@ -8,7 +8,8 @@ import subprocess
 import sys
 import time
 
-import rig
+from cut_rig import CutCluster, opposite
+from plain_rig import run
 
 WRITER = """
 import sennit, sys, time
@@ -21,11 +22,11 @@ for _ in range(20000):
 
 def scenario(is_control):
     import sennit
-    cluster = rig.Cluster({"east": 6}, relayed=rig.opposite)
+    cluster = CutCluster({"east": 6}, relayed=opposite)
     client, status = cluster.connect("east", timeout=5), cluster.status()
     special = [status["regions"][0]["leader"], status["epoch_lanes"][0]["head"]]
     lanes = [it for it in status["lanes"] if it["head"] not in special]
-    one, other = next((x, y) for x in lanes for y in lanes if rig.opposite(x["head"], y["head"]))
+    one, other = next((x, y) for x in lanes for y in lanes if opposite(x["head"], y["head"]))
     shards = [one["shards"][0], other["shards"][0]]
     print("shards", shards, "have the heads", one["head"], other["head"])
     writer = subprocess.Popen([sys.executable, "-c", WRITER, cluster.file, *map(str, shards)])
@@ -53,4 +54,4 @@ def scenario(is_control):
     return bool(waiting)
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

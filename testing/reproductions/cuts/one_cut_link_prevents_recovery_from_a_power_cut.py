@@ -5,12 +5,13 @@ region takes no append until the link is back. With `control`, no link is cut.
 """
 import time
 
-import rig
+from cut_rig import CutCluster
+from plain_rig import run
 
 
 def scenario(is_control):
     import sennit
-    cluster = rig.Cluster({"east": 5}, relayed=lambda a, b: {a, b} == {"east-1", "east-5"})
+    cluster = CutCluster({"east": 5}, relayed=lambda a, b: {a, b} == {"east-1", "east-5"})
     cluster.connect("east").session().append(0, "before")
     cluster.kill(*cluster.names)
     if not is_control:
@@ -28,4 +29,4 @@ def scenario(is_control):
     print(f"an append was acknowledged after {time.monotonic() - began:.1f} s")
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

@@ -9,12 +9,14 @@ import random
 import threading
 import time
 
-import rig
+from cut_rig import CutCluster
+from plain_rig import run
+from script import SetUpFailed
 
 
 def scenario(is_control):
     import sennit
-    cluster = rig.Cluster({"east": 5}, relayed=lambda a, b: True)
+    cluster = CutCluster({"east": 5}, relayed=lambda a, b: True)
     client, results, over = cluster.connect("east", timeout=10), [], threading.Event()
 
     def one(kind):
@@ -36,7 +38,7 @@ def scenario(is_control):
     threading.Thread(target=load, daemon=True).start()
     time.sleep(5)
     if any(error for *_, error in results):
-        raise rig.SetUpFailed("calls failed before any fault")
+        raise SetUpFailed("calls failed before any fault")
     status = cluster.status()
     special = [status["regions"][0]["leader"], status["epoch_lanes"][0]["head"]]
     a, b = [name for name in cluster.names if name not in special][-2:]
@@ -61,4 +63,4 @@ def scenario(is_control):
     return any(error for _, error in late)
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

@@ -6,12 +6,14 @@ With `control`, one of the two nodes is killed instead.
 import threading
 import time
 
-import rig
+from cut_rig import CutCluster, opposite
+from plain_rig import run
+from script import SetUpFailed
 
 
 def scenario(is_control):
     import sennit
-    cluster = rig.Cluster({"east": 6, "far": 3}, relayed=rig.opposite)
+    cluster = CutCluster({"east": 6, "far": 3}, relayed=opposite)
     clients = {region: cluster.connect(region, timeout=10) for region in ("east", "far")}
 
     seen = {"east": [], "far": []}
@@ -41,10 +43,10 @@ def scenario(is_control):
             time.sleep(0.3)
 
     if not exchange("before", 10):
-        raise rig.SetUpFailed("entries did not flow before any fault")
+        raise SetUpFailed("entries did not flow before any fault")
     status = cluster.status()
     a = next(it["head"] for it in status["epoch_lanes"] if it["region"] == "east")
-    b = next(name for name in cluster.names if rig.opposite(a, name))
+    b = next(name for name in cluster.names if opposite(a, name))
     print(f"the epoch lane's head is {a}, the other node {b}, and the controller's leader", status["regions"][0]["leader"])
     cluster.kill(b) if is_control else cluster.cut([a], [b])
     time.sleep(3)
@@ -55,4 +57,4 @@ def scenario(is_control):
     return not flowed
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

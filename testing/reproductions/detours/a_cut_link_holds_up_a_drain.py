@@ -6,11 +6,12 @@ import os
 import subprocess
 import time
 
-import rig
+from cut_rig import CutCluster
+from plain_rig import run
 
 
 def scenario(is_control):
-    cluster = rig.Cluster({"east": 5}, 6, lambda a, b: {a, b} == {"east-1", "east-2"})
+    cluster = CutCluster({"east": 5}, 6, lambda a, b: {a, b} == {"east-1", "east-2"})
     session, node = cluster.connect("east").session(), os.environ.get("DRAIN", "east-2")
     for _ in range(100):
         session.append(list(range(6)), b"x" * 1000)
@@ -19,7 +20,7 @@ def scenario(is_control):
     time.sleep(5)
     began = time.monotonic()
     try:
-        done = cluster.cli("admin", "drain", node, timeout=int(os.environ.get("WAIT", "40")))
+        done = cluster.run("admin", "drain", node, timeout=int(os.environ.get("WAIT", "40")))
         print(f"after {time.monotonic() - began:.1f} s:", done.stderr)
         return done.returncode
     except subprocess.TimeoutExpired as error:
@@ -32,4 +33,4 @@ def scenario(is_control):
     return True
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

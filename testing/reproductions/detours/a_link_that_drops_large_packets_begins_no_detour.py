@@ -7,13 +7,13 @@ import os
 import time
 
 import sennit
-
-import rig
+from cut_rig import CutCluster, Relays
+from plain_rig import run
 
 ENDS, limit = {"east-1", "east-4"}, [1 << 30]
 
 
-class Relays(rig.Relays):
+class LossyRelays(Relays):
     def add(self, a, b, port, target):
         async def pump(reader, writer):
             is_stalled = False
@@ -39,8 +39,7 @@ class Relays(rig.Relays):
 
 
 def scenario(is_control):
-    rig.Relays = Relays
-    cluster = rig.Cluster({"east": 6}, lanes=6, relayed=lambda a, b: {a, b} == ENDS)
+    cluster = CutCluster({"east": 6}, lanes=6, relayed=lambda a, b: {a, b} == ENDS, relays=LossyRelays())
     heads = [it["head"] for it in cluster.status()["lanes"]]
     shards = [heads.index(it) for it in sorted(ENDS)]
     limit[0] = 0 if is_control else 1400
@@ -63,4 +62,4 @@ def scenario(is_control):
     return failures
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

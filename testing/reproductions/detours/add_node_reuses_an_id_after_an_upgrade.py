@@ -6,12 +6,13 @@ $OLD_SENNIT makes the folder if it is set. Otherwise the file is deleted, which 
 import os
 import shutil
 
-from production_rig import CONTROL, Cluster, main, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 4}, program=os.environ.get("OLD_SENNIT"))
-    (cluster.prod / "last-node-id").unlink(missing_ok=True)
+    cluster = Deployment(folder, {"east": 4}, program=os.environ.get("OLD_SENNIT"))
+    (cluster.home / "last-node-id").unlink(missing_ok=True)
     cluster.program = os.environ["SENNIT"]
     cluster.deploy().must("admin", "drain", "east-4")
     cluster.stop("east-4")
@@ -21,7 +22,7 @@ def case(folder):
     cluster.file.write_text(text[: text.rindex("[[regions.nodes]]")])
     del cluster.ports["east-4"]
     if not CONTROL:
-        shutil.rmtree(cluster.prod / "east-4")
+        shutil.rmtree(cluster.home / "east-4")
     node = cluster.add_node("east")
     cluster.install(node)
     cluster.start(node)

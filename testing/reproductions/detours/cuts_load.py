@@ -15,8 +15,8 @@ import threading
 import time
 
 import sennit
-
-from rig import Cluster, run
+from cut_rig import CutCluster
+from plain_rig import run
 
 SEED, NODES, SECONDS = map(int, sys.argv[1:4])
 REGIONS = ["east", "far"][: int(sys.argv[4]) if sys.argv[4:] else 1]
@@ -239,7 +239,7 @@ def hurt(cluster, rng):
             cluster.resume(it)
             if cluster.processes[it].poll() is not None:
                 if SEED >= 200:
-                    file = pathlib.Path(cluster.dir, it, "node.toml")
+                    file = pathlib.Path(cluster.home, it, "node.toml")
                     file.write_text(file.read_text().split("replicas =")[0] + f"replicas = {[5, 2, 5, 3][counts['faults'] % 4]}\n")
                 cluster.start(it)
         worst = phase(f"   back from {step}", 5)
@@ -248,7 +248,7 @@ def hurt(cluster, rng):
         phase("   still", 6)
     cluster.heal()
     phase("   healed", 1.5)
-    done = cluster.cli("status", "--wait", 40, "--excuse-differing-files")
+    done = cluster.run("status", "--wait", 40, "--excuse-differing-files")
     if done.returncode:
         complain(52, cluster.status()["problems"])
     return not done.returncode
@@ -306,8 +306,8 @@ def judge(cluster, region, tailed):
 
 def scenario(_):
     rng = random.Random(SEED)
-    cluster = Cluster(dict(zip(REGIONS, [NODES, 3], strict=False)), 6, lambda a, b: a[0] == b[0] == "e", SETTINGS)
-    print(cluster.dir)
+    cluster = CutCluster(dict(zip(REGIONS, [NODES, 3], strict=False)), 6, lambda a, b: a[0] == b[0] == "e", SETTINGS)
+    print(cluster.home)
     roles = [mover, repeater, batcher, teller, teller, prober, canary]
     threads = [threading.Thread(target=role, args=(cluster, it, random.Random(rng.random()))) for it in REGIONS for role in (roles if it == "east" else [mover])]
     for thread in threads + [threading.Thread(target=tail, args=(cluster, it, tails[it])) for it in REGIONS]:
@@ -321,7 +321,7 @@ def scenario(_):
         thread.join()
     time.sleep(4)
     for node in cluster.names:
-        with open(f"{cluster.dir}/{node}/log") as log:
+        with open(f"{cluster.home}/{node}/log") as log:
             text = log.read()
         if "panicked" in text or cluster.processes[node].poll() is not None:
             complain(62, (node, text[text.find("panicked") :][:400], text[-400:]))
@@ -331,4 +331,4 @@ def scenario(_):
     return complaints
 
 
-run(scenario)
+run(scenario, seconds=285)

@@ -7,14 +7,15 @@ With `control`, one end is killed instead.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import rig
 from confluent_kafka import Consumer, Producer, TopicPartition
+from cut_rig import CutCluster
+from plain_rig import run
 
 COUNT = 16
 
 
 def scenario(is_control):
-    cluster = rig.Cluster({"east": 5}, lanes=8, relayed=lambda a, b: True)
+    cluster = CutCluster({"east": 5}, lanes=8, relayed=lambda a, b: True)
     cluster.must("topic", "create", "t", "--shards", COUNT)
     brokers = {"bootstrap.servers": ",".join(f"127.0.0.1:{it + 150}" for it in cluster.ports.values()), "log_level": 0}
     status = cluster.status()
@@ -62,4 +63,4 @@ def scenario(is_control):
     return len(read) < COUNT or any(set(it) != {200} for it in answers.values())
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

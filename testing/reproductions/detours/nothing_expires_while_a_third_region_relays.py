@@ -6,13 +6,14 @@ The bug: with a retention of 2 s, east still has it after 25 s. With `--control`
 import sys
 import time
 
-import rig
+from cut_rig import CutCluster
+from plain_rig import run
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def scenario(_):
-    cluster = rig.Cluster({"east": 1, "far": 1, "central": 1}, lanes=2, relayed=lambda a, b: True, found=("--retain-age", "2s"))
+    cluster = CutCluster({"east": 1, "far": 1, "central": 1}, lanes=2, relayed=lambda a, b: True, found=("--retain-age", "2s"))
     if not CONTROL:
         cluster.cut(["east-1"], ["far-1"])
     time.sleep(2)
@@ -26,4 +27,4 @@ def scenario(_):
     return is_kept
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

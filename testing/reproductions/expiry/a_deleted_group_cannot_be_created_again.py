@@ -4,11 +4,12 @@ With `control` it joins at once.
 """
 import time
 
-from expiry_rig import CONTROL, Cluster, main
+from script import CONTROL, main
+from split_rig import SplitCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, "--retain-age", "12s").deploy()
+    cluster = SplitCluster(folder, {"east": 3}, "--retain-age", "12s").deploy()
     cluster.must("topic", "create", "orders", "--shards", 4)
     cluster.must("append", "--topic", "orders", "order 1")
     cluster.must("read", "--topic", "orders", "--group", "billing")

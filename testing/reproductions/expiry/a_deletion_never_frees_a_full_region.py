@@ -8,11 +8,12 @@ import sys
 import time
 
 import sennit
-from expiry_rig import Cluster, main, say, wait_until
+from script import main, say, wait_until
+from split_rig import SplitCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, config='[storage]\nmax_bytes = "2GiB"')
+    cluster = SplitCluster(folder, {"east": 3, "far": 3}, config='[storage]\nmax_bytes = "2GiB"')
     for node in cluster.nodes("far"):
         file = cluster.home / node / "node.toml"
         file.write_text(file.read_text().replace('"2GiB"', '"128MiB"'))

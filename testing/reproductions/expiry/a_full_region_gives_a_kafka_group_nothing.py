@@ -8,13 +8,14 @@ import time
 
 import sennit
 from confluent_kafka import Consumer, TopicPartition
-from expiry_rig import Cluster, background, main, say
+from script import background, main, say
+from split_rig import SplitCluster
 
 QUOTA = '[storage]\nmax_bytes = "128MiB"'
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, "--retain-age", "7d", config=QUOTA).deploy()
+    cluster = SplitCluster(folder, {"east": 3, "far": 3}, "--retain-age", "7d", config=QUOTA).deploy()
     cluster.must("--region", "east", "topic", "create", "orders", "--shards", 2)
     cluster.must("--region", "east", "append", "--topic", "orders", input="".join(f"{number}\n" for number in range(2000)))
 

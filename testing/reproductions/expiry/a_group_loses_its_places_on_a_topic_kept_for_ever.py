@@ -6,13 +6,14 @@ With `rejoin` the member leaves and joins again after the change. With `trim` te
 import sys
 import time
 
-from expiry_rig import CONTROL, Cluster, main, say
+from script import CONTROL, main, say
+from split_rig import SplitCluster
 
 
 def case(folder):
     import sennit
 
-    cluster = Cluster(folder, {"east": 3}, "--retain-age", "20s").deploy()
+    cluster = SplitCluster(folder, {"east": 3}, "--retain-age", "20s").deploy()
     cluster.must("topic", "create", "orders", "--shards", 4, "--retain", "forever" if CONTROL else "default")
     cluster.must("topic", "create", "invoices", "--shards", 1, "--retain", "forever")
     client = cluster.connect("east")

@@ -5,12 +5,13 @@ With `control` the notices' topic has another name, whose shards sort after the 
 """
 import time
 
-from expiry_rig import CONTROL, Cluster, main, say, wait_until
+from script import CONTROL, main, say, wait_until
+from split_rig import SplitCluster
 
 
 def case(folder):
 
-    cluster = Cluster(folder, {"east": 3}).deploy()
+    cluster = SplitCluster(folder, {"east": 3}).deploy()
     client = cluster.connect("east")
     session, ledger = client.session(), client.create_topic("ledger", 4, retain="forever")
     others = (client.create_topic(f"notices-{n}", 4, retain="5s") for n in range(900))

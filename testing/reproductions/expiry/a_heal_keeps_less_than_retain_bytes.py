@@ -8,11 +8,12 @@ import time
 from contextlib import suppress
 
 import sennit
-from kafka_rig import Cluster, main
+from kafka_rig import KafkaCluster
+from script import judge
 
 
 def test():
-    cluster = Cluster("--shards", "16", "--direct", "--retain-bytes", "8MiB", "--link=east,far,rtt=50ms,mbit=40", nodes=4)
+    cluster = KafkaCluster("--shards", "16", "--direct", "--retain-bytes", "8MiB", "--link=east,far,rtt=50ms,mbit=40", nodes=4)
     east, far = (sennit.connect(cluster.file, region=region).session() for region in ("east", "far"))
     for number in range(100):
         east.append(number % 16, os.urandom(20_000))
@@ -34,4 +35,4 @@ def test():
     return min(kept) < 4 << 20
 
 
-main(test)
+judge(test)

@@ -10,7 +10,8 @@ import time
 from contextlib import suppress
 
 import sennit
-from expiry_rig import Cluster, background, children, main, say, wait_until
+from script import background, children, main, say, wait_until
+from split_rig import SplitCluster
 
 QUOTA = '[storage]\nmax_bytes = "128MiB"'
 BY_SIZE = "--age" not in sys.argv
@@ -18,7 +19,7 @@ BY_SIZE = "--age" not in sys.argv
 
 def case(folder):
     flags = ["--retain-bytes", "8MiB"] if BY_SIZE else ["--retain-age", "20s"]
-    cluster = Cluster(folder, {"east": 3, "far": 3}, *flags, config=QUOTA).deploy()
+    cluster = SplitCluster(folder, {"east": 3, "far": 3}, *flags, config=QUOTA).deploy()
     east, far = cluster.connect("east"), cluster.connect("far")
     topic, done, faults = east.create_topic("orders", 2), [], []
 

@@ -9,13 +9,14 @@ import sys
 import time
 
 import sennit
-from expiry_rig import Cluster, background, main, say
+from script import background, main, say
+from split_rig import SplitCluster
 
 QUOTA = '[storage]\nmax_bytes = "256MiB"'
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}, "--retain-age", "7d", config=QUOTA).deploy()
+    cluster = SplitCluster(folder, {"east": 3, "central": 3, "far": 3}, "--retain-age", "7d", config=QUOTA).deploy()
     client = cluster.connect("east")
     topic, session = client.create_topic("orders", 8), client.session()
     for _ in range(1000):

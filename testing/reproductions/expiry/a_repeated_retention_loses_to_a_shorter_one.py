@@ -4,11 +4,12 @@ The topic was created with `forever`. With `control` it was created with 30d, so
 """
 import time
 
-from expiry_rig import CONTROL, Cluster, main, say, wait_until
+from script import CONTROL, main, say, wait_until
+from split_rig import SplitCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}).deploy()
+    cluster = SplitCluster(folder, {"east": 3, "far": 3}).deploy()
     cluster.must("--region", "east", "topic", "create", "ledger", "--shards", 4, "--retain", "30d" if CONTROL else "forever")
     cluster.must("--region", "east", "append", "--topic", "ledger", input="".join(f"deposit {n}\n" for n in range(100)))
     def left(region):

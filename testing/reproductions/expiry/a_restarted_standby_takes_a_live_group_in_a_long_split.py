@@ -7,13 +7,14 @@ import threading
 import time
 from collections import Counter
 
-from expiry_rig import CONTROL, Cluster, background, main, say, wait_until
+from script import CONTROL, background, main, say, wait_until
+from split_rig import SplitCluster
 
 
 def case(folder):
     import sennit
 
-    cluster = Cluster(folder, {"east": 3, "far": 3}, "--retain-age", "20s").deploy()
+    cluster = SplitCluster(folder, {"east": 3, "far": 3}, "--retain-age", "20s").deploy()
     cluster.must("--region", "east", "topic", "create", "orders", "--shards", 4)
     cluster.must("--region", "east", "topic", "create", "invoices", "--shards", 1, "--retain", "forever")
     cluster.must("--region", "east", "read", "--topic", "orders", "--group", "billing")

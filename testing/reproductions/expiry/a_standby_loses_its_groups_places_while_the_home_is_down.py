@@ -5,13 +5,14 @@ With `control` the home is down for 5 s.
 """
 import time
 
-from expiry_rig import CONTROL, Cluster, background, main, say, wait_until
+from script import CONTROL, background, main, say, wait_until
+from split_rig import SplitCluster
 
 
 def case(folder):
     import sennit
 
-    cluster = Cluster(folder, {"east": 3, "far": 3}, "--retain-age", "20s").deploy()
+    cluster = SplitCluster(folder, {"east": 3, "far": 3}, "--retain-age", "20s").deploy()
     east, far = cluster.connect("east"), cluster.connect("far")
     worker = east.session().join_group("billing", east.create_topic("orders", 4))
     cluster.must("--region", "east", "append", "--topic", "orders", "first")

@@ -6,12 +6,13 @@ import signal
 import sys
 import time
 
-from expiry_rig import CONTROL, Cluster, main, say
+from script import CONTROL, main, say
+from split_rig import SplitCluster
 
 
 def case(folder):
 
-    cluster = Cluster(folder, {"east": 3}, "--retain-age", "40s").deploy()
+    cluster = SplitCluster(folder, {"east": 3}, "--retain-age", "40s").deploy()
     client = cluster.connect("east")
     orders, session = client.create_topic("orders", 4), client.session()
     member = session.join_group("billing", orders)  # noqa: F841

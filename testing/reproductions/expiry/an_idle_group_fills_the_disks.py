@@ -9,13 +9,14 @@ import sys
 import time
 
 import sennit
-from expiry_rig import Cluster, main, say
+from script import main, say
+from split_rig import SplitCluster
 
 FLAGS = ["--retain-bytes", "32MiB"] if "--bytes" in sys.argv else ["--retain-age", "3s"]
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, *FLAGS, config='[storage]\nmax_bytes = "128MiB"').deploy()
+    cluster = SplitCluster(folder, {"east": 3}, *FLAGS, config='[storage]\nmax_bytes = "128MiB"').deploy()
     client = cluster.connect("east")
     orders, events, session = client.create_topic("orders", 1), client.create_topic("events", 1), client.session()
     member = None if "--control" in sys.argv else client.session().join_group("billing", orders)

@@ -12,7 +12,8 @@ import sys
 import time
 
 import sennit
-from expiry_rig import Cluster, background, main, say, wait_until
+from script import background, main, say, wait_until
+from split_rig import SplitCluster
 
 QUOTA = '[storage]\nmax_bytes = "128MiB"'
 
@@ -22,7 +23,7 @@ REGIONS, BY_SIZE = ["east", "far", "central"][:COUNT], "size" in sys.argv
 
 def case(folder):
     rng = random.Random(SEED)
-    cluster = Cluster(folder, dict.fromkeys(REGIONS, NODES), *(["--retain-bytes", "48MiB"] if BY_SIZE else ["--retain-age", "15s"]), config=QUOTA).deploy()
+    cluster = SplitCluster(folder, dict.fromkeys(REGIONS, NODES), *(["--retain-bytes", "48MiB"] if BY_SIZE else ["--retain-age", "15s"]), config=QUOTA).deploy()
     clients = {region: cluster.connect(region, timeout=8) for region in REGIONS}
     for name, retain in ("kept", "forever"), ("aged", "20s"), ("queue", "forever"), ("bank", "forever"):
         clients["east"].create_topic(name, 4, retain=retain)

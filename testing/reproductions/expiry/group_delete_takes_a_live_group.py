@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from expiry_rig import CONTROL, Cluster, background, main, say, wait_until, wrong_clock
+from script import CONTROL, background, main, say, wait_until
+from split_rig import SplitCluster, wrong_clock
 
 ON_NODES, IN_SPLIT = "nodes" in sys.argv, "split" in sys.argv
 
@@ -15,7 +16,7 @@ ON_NODES, IN_SPLIT = "nodes" in sys.argv, "split" in sys.argv
 def case(folder):
     import sennit
 
-    cluster = Cluster(folder, {"east": 3, "far": 3} if IN_SPLIT else {"east": 3}, has_fake_clocks=ON_NODES)
+    cluster = SplitCluster(folder, {"east": 3, "far": 3} if IN_SPLIT else {"east": 3}, has_fake_clocks=ON_NODES)
     for node in cluster.nodes():
         cluster.set_clock(node, "+0" if CONTROL else "-5")
     client = cluster.deploy().connect("east")

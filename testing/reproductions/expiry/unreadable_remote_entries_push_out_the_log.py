@@ -8,11 +8,12 @@ import os
 import sys
 import time
 
-from expiry_rig import Cluster, main, say
+from script import main, say
+from split_rig import SplitCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 7}, "--retain-bytes", "8MiB").deploy()
+    cluster = SplitCluster(folder, {"east": 3, "far": 7}, "--retain-bytes", "8MiB").deploy()
     east, far = cluster.connect("east").session(), cluster.connect("far").session()
     for number in range(100):
         east.append(number % 16, os.urandom(20_000))

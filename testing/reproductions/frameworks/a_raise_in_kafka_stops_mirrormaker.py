@@ -4,8 +4,10 @@ refuses that count, and MirrorMaker stops copying the other topic too. With `con
 
 import time
 
+from apache_rig import apache_kafka, java
 from confluent_kafka.admin import NewPartitions
-from kafka_rig import CONTROL, Cluster, Kafka, apache_kafka, eventually, folder, java, main, within
+from kafka_rig import Kafka, KafkaCluster, eventually
+from script import CONTROL, folder, judge, within
 
 # The last line only saves waiting ten minutes.
 SETTINGS = """
@@ -30,7 +32,7 @@ refresh.topics.interval.seconds = 10
 
 
 def test():
-    source, target, top = apache_kafka(), Cluster(regions="east").kafka(), folder()
+    source, target, top = apache_kafka(), KafkaCluster(regions="east").kafka(), folder()
     with open(f"{top}/settings", "w") as file:
         file.write(SETTINGS.format(source=source.bootstrap, target=target.bootstrap))
     source.create("orders", 3)
@@ -50,4 +52,4 @@ def test():
     return copied < 20
 
 
-main(test)
+judge(test)

@@ -6,11 +6,14 @@ With `control`, each region also has its own three storage topics, which no page
 import os
 import time
 
-from kafka_rig import CONTROL, Cluster, Worker, eventually, folder, main, values_of
+from apache_rig import Worker
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, folder, judge
 
 
 def test():
-    cluster = Cluster()
+    cluster = KafkaCluster()
     cluster.kafka().create("orders")
     wanted = []
     for number, (region, count) in enumerate([("east", 100), ("far", 150)]):
@@ -29,4 +32,4 @@ def test():
     return bool(missing)
 
 
-main(test)
+judge(test)

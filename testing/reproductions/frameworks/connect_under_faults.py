@@ -6,11 +6,13 @@ import random
 import threading
 import time
 
-from kafka_rig import Cluster, Worker, folder, main, within
+from apache_rig import Worker
+from kafka_rig import KafkaCluster
+from script import folder, judge, within
 
 
 def test():
-    cluster, top = Cluster(regions="east", nodes=4), folder()
+    cluster, top = KafkaCluster(regions="east", nodes=4), folder()
     kafka = cluster.kafka()
     kafka.create("lines", 4)
     workers = [Worker(kafka, number) for number in range(2)]
@@ -36,7 +38,7 @@ def test():
             random.choice(workers).call("PUT", f"/connectors/sink/{verb}")
         time.sleep(random.choice([0.3, 3, 12]))
         cluster.fault(*{"pause": ["resume", node], "wipe": ["restart", node, "--wipe"]}.get(kind, ["restart", node]))
-        cluster.run("status", "--wait", 60)
+        cluster.must("status", "--wait", 60)
         print(kind, node, end="; ")
     within(30, lambda: workers[0].call("PUT", "/connectors/sink/resume"))
 
@@ -54,4 +56,4 @@ def test():
     return bool(missing()) or not is_told
 
 
-main(test, 360)
+judge(test, 360)

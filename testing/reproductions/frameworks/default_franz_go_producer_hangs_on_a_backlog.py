@@ -9,7 +9,10 @@ import signal
 import sys
 import time
 
-from kafka_rig import CONTROL, Cluster, Program, apache_brokers, eventually, go_program, main, within
+from apache_rig import apache_brokers
+from kafka_programs import Program, go_program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge, within
 
 COUNT = 20_000
 GO = r"""
@@ -40,7 +43,7 @@ def test():
         def fault(kind):
             broker.process.send_signal(signal.SIGSTOP if kind == "pause" else signal.SIGCONT)
     else:
-        cluster = Cluster(regions="east")
+        cluster = KafkaCluster(regions="east")
         kafka = cluster.kafka()
 
         def fault(kind):
@@ -60,4 +63,4 @@ def test():
     return len(acks) < COUNT
 
 
-main(test)
+judge(test)

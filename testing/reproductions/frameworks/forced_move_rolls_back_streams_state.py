@@ -6,7 +6,9 @@ With `control`, east's changelog record is written and shipped before the split.
 
 import time
 
-from kafka_rig import CONTROL, Cluster, Program, eventually, folder, java_program, main
+from kafka_programs import Program, java_program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, folder, judge
 
 JAVA = r"""
 import java.util.Properties;
@@ -44,7 +46,7 @@ def pay(kafka, count):
 
 
 def test():
-    java, cluster, state = java_program(JAVA), Cluster(), folder()
+    java, cluster, state = java_program(JAVA), KafkaCluster(), folder()
     east, far = cluster.kafka(), cluster.kafka("far")
     east.create("payments")
     pay(east, 10)
@@ -57,13 +59,13 @@ def test():
     # Streams writes its changelog when it commits, every 30 s. East's instance is then stopped, so the two never work at once.
     eventually(lambda: east.committed("sums"), 60)
     home.stop()
-    cluster.run("group", "move", "sums", "--kafka", "--region", "far", "--force")
+    cluster.must("group", "move", "sums", "--kafka", "--region", "far", "--force")
     moved = Program(*java, far.bootstrap, state)
     pay(far, 100)
     eventually(lambda: far.committed("sums").get(("payments", 0)) == 110, 90)
     assert moved.all("sum")[-1] == [110]
     cluster.fault("heal")
-    cluster.run("status", "--wait", 60)
+    cluster.must("status", "--wait", 60)
     time.sleep(5)
     moved.stop()
     restarted = Program(*java, far.bootstrap, state)
@@ -73,4 +75,4 @@ def test():
     return total < 111
 
 
-main(test)
+judge(test)

@@ -8,7 +8,9 @@ import sys
 import threading
 import time
 
-from kafka_rig import Cluster, Program, go_program, java_program, main, within
+from kafka_programs import Program, go_program, java_program
+from kafka_rig import KafkaCluster
+from script import judge, within
 
 GO = r"""
 package main
@@ -72,7 +74,7 @@ public class Main {
 
 def test():
     go, java = go_program(GO), java_program(JAVA)
-    cluster = Cluster()
+    cluster = KafkaCluster()
     regions = {name: cluster.kafka(name) for name in ("east", "far")}
     regions["east"].create("orders", 3)
     time.sleep(2)
@@ -107,7 +109,7 @@ def test():
                 time.sleep(3)
                 cluster.fault("heal")
             for name in groups:
-                cluster.run("group", "move", name, "--kafka", "--region", region)
+                cluster.must("group", "move", name, "--kafka", "--region", region)
     sender.join()
 
     def lines(name, kind):
@@ -125,4 +127,4 @@ def test():
     return wrong
 
 
-main(test, 320)
+judge(test, 320)

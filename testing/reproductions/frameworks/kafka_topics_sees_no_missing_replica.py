@@ -4,11 +4,13 @@ lists none, and `--at-min-isr-partitions` crashes. With `control` no node is kil
 
 import time
 
-from kafka_rig import CONTROL, Cluster, folder, java, main
+from apache_rig import java
+from kafka_rig import KafkaCluster
+from script import CONTROL, folder, judge
 
 
 def test():
-    cluster = Cluster(regions="east")
+    cluster = KafkaCluster(regions="east")
     kafka = cluster.kafka()
     kafka.create("orders", 4)
     if not CONTROL:
@@ -25,4 +27,4 @@ def test():
     return wrong
 
 
-main(test)
+judge(test)

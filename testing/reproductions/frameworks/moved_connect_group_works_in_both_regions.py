@@ -9,11 +9,14 @@ import signal
 import sys
 import time
 
-from kafka_rig import CONTROL, Cluster, Worker, eventually, folder, main, values_of
+from apache_rig import Worker
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, folder, judge
 
 
 def test():
-    cluster = Cluster()
+    cluster = KafkaCluster()
     east, far, source = cluster.kafka(), cluster.kafka("far"), f"{folder()}/source"
 
     def write(lines):
@@ -35,7 +38,7 @@ def test():
     if "pause" in sys.argv:
         home.process.send_signal(signal.SIGSTOP)
     else:
-        cluster.run("group", "move", "workers", "--kafka", "--region", "far", *["--force"] * ("force" in sys.argv))
+        cluster.must("group", "move", "workers", "--kafka", "--region", "far", *["--force"] * ("force" in sys.argv))
 
     def runs_in_far():
         status = standby.call("GET", "/connectors/source/tasks/0/status")
@@ -53,4 +56,4 @@ def test():
     return twice > 0
 
 
-main(test)
+judge(test)

@@ -7,7 +7,9 @@ import itertools
 import threading
 import time
 
-from kafka_rig import CONTROL, Cluster, Program, eventually, go_program, main
+from kafka_programs import Program, go_program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 GO = r"""
 package main
@@ -20,7 +22,7 @@ func main() {
 
 
 def test():
-    go, cluster = go_program(GO), Cluster()
+    go, cluster = go_program(GO), KafkaCluster()
     east, far, groups = cluster.kafka(), cluster.kafka("far"), [f"billing-{n}" for n in range(12)]
     east.create("orders")
     is_quiet = threading.Event()
@@ -37,7 +39,7 @@ def test():
         is_quiet.set()
     time.sleep(12)
     for group in groups:
-        cluster.run("group", "move", group, "--kafka", "--region", "far")
+        cluster.must("group", "move", group, "--kafka", "--region", "far")
     time.sleep(60)
     is_quiet.set()
     cluster.kafka().send("orders", ["late"])
@@ -48,4 +50,4 @@ def test():
     return both > 0
 
 
-main(test)
+judge(test)

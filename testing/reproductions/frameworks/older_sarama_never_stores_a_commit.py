@@ -4,7 +4,10 @@ None of its commits is stored, so it skips what was sent while it was down. With
 
 import time
 
-from kafka_rig import CONTROL, Program, eventually, go_program, main, one_region
+from apache_rig import one_region
+from kafka_programs import Program, go_program
+from kafka_rig import eventually
+from script import CONTROL, judge
 
 GO = r"""
 package main
@@ -47,4 +50,4 @@ def test():
     return len(got) < 300
 
 
-main(test)
+judge(test)

@@ -5,8 +5,10 @@ With `control` they take turns. It takes `apache`.
 
 import time
 
+from apache_rig import one_region
 from confluent_kafka.admin import NewTopic
-from kafka_rig import CONTROL, Kafka, main, one_region
+from kafka_rig import Kafka
+from script import CONTROL, judge
 
 
 def test():
@@ -28,4 +30,4 @@ def test():
     return bool(both)
 
 
-main(test)
+judge(test)

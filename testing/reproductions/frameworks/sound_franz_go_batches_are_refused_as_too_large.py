@@ -9,7 +9,9 @@ import sys
 import time
 
 from confluent_kafka import OFFSET_BEGINNING, TopicPartition
-from kafka_rig import CONTROL, Cluster, Program, eventually, go_program, main
+from kafka_programs import Program, go_program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 PARTITIONS = 400
 GO = r"""
@@ -43,7 +45,7 @@ def stored_keys(kafka):
 
 def test():
     older = ["github.com/twmb/franz-go@v1.18.1", "github.com/twmb/franz-go/pkg/kmsg@v1.9.0"] * ("older" in sys.argv)
-    go, cluster = go_program(GO, *older), Cluster(regions="east")
+    go, cluster = go_program(GO, *older), KafkaCluster(regions="east")
     kafka = cluster.kafka()
     kafka.create("orders", PARTITIONS)
     producer = Program(*go, kafka.bootstrap)
@@ -67,4 +69,4 @@ def test():
     return bool(lost or twice or errors)
 
 
-main(test)
+judge(test)

@@ -4,7 +4,9 @@ With `control`, no record is concurrent.
 """
 
 
-from kafka_rig import CONTROL, Cluster, Program, eventually, folder, java_program, main
+from kafka_programs import Program, java_program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, folder, judge
 
 JAVA = r"""
 import java.util.Properties;
@@ -44,7 +46,7 @@ def pay(kafka, count):
 
 
 def test():
-    java, cluster = java_program(JAVA), Cluster()
+    java, cluster = java_program(JAVA), KafkaCluster()
     east, far = cluster.kafka(), cluster.kafka("far")
     east.create("payments")
     pay(east, 2)
@@ -56,7 +58,7 @@ def test():
     eventually(lambda: east.committed("sums").get(("payments", 0)) == 102)
     home.stop()
     cluster.fault("heal")
-    cluster.run("group", "move", "sums", "--kafka", "--region", "far")
+    cluster.must("group", "move", "sums", "--kafka", "--region", "far")
     pay(far, 1 if CONTROL else 0)
     moved = Program(*java, far.bootstrap, folder())
     eventually(lambda: far.committed("sums").get(("payments", 0)) == 103, 90)
@@ -65,4 +67,4 @@ def test():
     return total != 103
 
 
-main(test)
+judge(test)

@@ -13,7 +13,9 @@ import threading
 import time
 
 from confluent_kafka import OFFSET_BEGINNING, TopicPartition
-from kafka_rig import Cluster, Program, eventually, folder, java_program, main, within
+from kafka_programs import Program, java_program
+from kafka_rig import KafkaCluster, eventually
+from script import folder, judge, within
 
 SECONDS, PARTITIONS, INPUTS = 150, 4, 30
 JAVA = r"""
@@ -61,7 +63,7 @@ def table(kafka):
 
 
 def test():
-    java, cluster = java_program(JAVA), Cluster(nodes=4 if "nodes" in sys.argv else 3)
+    java, cluster = java_program(JAVA), KafkaCluster(nodes=4 if "nodes" in sys.argv else 3)
     regions = {name: cluster.kafka(name) for name in ("east", "far")}
     regions["east"].create("inputs", PARTITIONS)
     homes, started, wanted = ["east", "east", "far"], [], collections.defaultdict(int)
@@ -97,7 +99,7 @@ def test():
         kind, region = random.choice(kinds), random.choice(list(regions))
         nodes = [it for it in cluster.nodes if it.startswith(region)]
         if kind == "moves":
-            cluster.run("group", "move", "app", "--kafka", "--region", list(regions)[faults[kind] % 2])
+            cluster.must("group", "move", "app", "--kafka", "--region", list(regions)[faults[kind] % 2])
         elif kind == "instances":
             index = random.randrange(len(homes))
             random.choice([instances[index].kill, instances[index].stop])()
@@ -117,7 +119,7 @@ def test():
             mends = {"pause": ["resume", node], "isolate": ["heal"], "wipe": ["restart", node, "--wipe"]}
             cluster.fault(*mends.get(kind, ["restart", node]))
         faults[kind] += 1
-        cluster.run("status", "--wait", 60)
+        cluster.must("status", "--wait", 60)
     sender.join()
 
     def wrong():
@@ -133,4 +135,4 @@ def test():
     return any(lost.values()) or bool(dead)
 
 
-main(test, 420)
+judge(test, 420)

@@ -9,13 +9,14 @@ import sys
 import time
 
 import sennit
-from kafka_rig import CONTROL, Cluster, main
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 REQUESTS = next((int(word) for word in sys.argv[1:] if word.isdigit()), 3 if CONTROL else 1500)
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4, lanes=1)
+    cluster = KafkaCluster(regions="east", nodes=4, lanes=1)
     kafka = cluster.kafka()
     kafka.create("prices")
     client = sennit.connect(cluster.file)
@@ -44,4 +45,4 @@ def test():
     return bool(late)
 
 
-main(test)
+judge(test)

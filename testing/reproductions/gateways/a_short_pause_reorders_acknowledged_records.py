@@ -6,11 +6,13 @@ It has no idempotence, `retries=0`, and asks for metadata twice a second. With `
 import time
 from itertools import pairwise
 
-from kafka_rig import CONTROL, Cluster, main, values_of
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4, lanes=1)
+    cluster = KafkaCluster(regions="east", nodes=4, lanes=1)
     kafka = cluster.kafka()
     kafka.create("prices")
     producer, acknowledged = kafka.producer(enable_idempotence=False, retries=0, topic_metadata_refresh_interval_ms=500), set()
@@ -29,4 +31,4 @@ def test():
     return any(one > other for one, other in pairwise(stored))
 
 
-main(test)
+judge(test)

@@ -5,11 +5,11 @@ import signal
 import threading
 import time
 
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 4}, 1)
+    cluster = PlainCluster({"east": 4}, 1)
     replicas = cluster.status()["lanes"][0]["replicas"]
     node = next(name for name in cluster.names if name not in replicas)
     cluster.connect().create_topic("orders", 1)

@@ -9,13 +9,15 @@ import sys
 import time
 
 from confluent_kafka import KafkaException
-from kafka_rig import CONTROL, Cluster, main, values_of
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 IS_SLOW = "slow" in sys.argv[1:]
 
 
 def test():
-    kafka = Cluster(regions="east", nodes=1 if IS_SLOW else 3, lanes=3).kafka()
+    kafka = KafkaCluster(regions="east", nodes=1 if IS_SLOW else 3, lanes=3).kafka()
     kafka.create("clicks")
     kafka.create("other", 12)
     producer, errors, sent = kafka.producer(message_max_bytes=4 << 20), set(), 0
@@ -60,4 +62,4 @@ def test():
     return stored != sent
 
 
-main(test)
+judge(test)

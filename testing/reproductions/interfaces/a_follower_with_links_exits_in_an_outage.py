@@ -7,11 +7,12 @@ import subprocess
 import threading
 import time
 
-from http_rig import CONTROL, ok, run
+from http_rig import ok, run
+from script import CONTROL
 
 
 def check(cluster):
-    node = cluster.nodes()[0]
+    node = cluster.endpoints()[0]
     for _ in range(30):
         ok(node, "POST", "/v1/append", "x" * 20_000, shards=3)
         time.sleep(0.05)

@@ -16,7 +16,7 @@ SHARDS = 500 if CONTROL else 520
 
 
 def check(cluster):
-    node, client = cluster.nodes()[0], sennit.connect(cluster.file)
+    node, client = cluster.endpoints()[0], sennit.connect(cluster.file)
     session = client.session()
 
     def command(*words):

@@ -11,7 +11,7 @@ CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def check(cluster):
-    node = cluster.nodes()[0]
+    node = cluster.endpoints()[0]
     ahead, behind = ("ledger/1", "ledger/0") if CONTROL else ("ledger/0", "ledger/1")
     create_settled(node, "ledger", 2)
 

@@ -11,7 +11,7 @@ CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 
 def check(cluster):
-    east, far = cluster.nodes("east")[0], cluster.nodes("far")[0]
+    east, far = cluster.endpoints("east")[0], cluster.endpoints("far")[0]
     cluster.cli("fault", "split", "east", "far")
     ok(far, "PUT", "/v1/topics/orders", shards=2)
     ok(far, "POST", "/v1/append", "order", topic="orders")

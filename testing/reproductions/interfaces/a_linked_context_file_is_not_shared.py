@@ -16,7 +16,7 @@ CONTROL = bool({"control", "--control"} & set(sys.argv))
 
 def check(cluster):
     def linked(name):
-        real, link = Path(cluster.folder, name), Path(cluster.folder, name + ".link")
+        real, link = Path(cluster.top, name), Path(cluster.top, name + ".link")
         real.touch()
         link.unlink(missing_ok=True)
         link.symlink_to(real)
@@ -26,7 +26,7 @@ def check(cluster):
         return [line.split("\t")[-1] for line in cluster.cli("read", *words).stdout.decode().splitlines()]
 
     cluster.cli("append", "--shard", "3", "--no-create", "--context", linked("seen"), "order")
-    cluster.cli("--region", "far", "append", "--shard", "4", "--no-create", "--context", f"{cluster.folder}/seen", "payment")
+    cluster.cli("--region", "far", "append", "--shard", "4", "--no-create", "--context", f"{cluster.top}/seen", "payment")
     time.sleep(3)
     replay = data("--shard", "3,4", "--region", "far")
     assert len(replay) == 2

@@ -24,7 +24,7 @@ def status_of(url, headers):
 
 
 def check(cluster):
-    node, client = cluster.nodes()[0], sennit.connect(cluster.file)
+    node, client = cluster.endpoints()[0], sennit.connect(cluster.file)
     session = client.session()
     for name in ("jobs", "mail"):
         create_settled(node, name, SHARDS)

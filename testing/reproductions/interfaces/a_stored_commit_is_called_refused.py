@@ -7,13 +7,14 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from http_rig import CONTROL, call, create_settled, ok, run
+from http_rig import call, create_settled, ok, run
+from script import CONTROL
 
 MEMBERS = 10
 
 
 def check(cluster):
-    nodes, far = {f"east-{number}": node for number, node in enumerate(cluster.nodes(), 1)}, cluster.nodes("far")[0]
+    nodes, far = {f"east-{number}": node for number, node in enumerate(cluster.endpoints(), 1)}, cluster.endpoints("far")[0]
     create_settled(nodes["east-1"], "orders", MEMBERS)
     cluster.cli("read", "--topic", "orders", "--group", "billing", "--order", "per-key")
     lane = json.loads(cluster.cli("topic", "describe", "_group.billing", "--json").stdout)["lanes"][0]

@@ -9,7 +9,8 @@ import re
 import subprocess
 import time
 
-from http_rig import CONTROL, ok, run
+from http_rig import ok, run
+from script import CONTROL
 
 LINES = [b"first", b"x" * 1_500_000, b"third", b"fourth"]
 
@@ -32,11 +33,11 @@ def check(cluster):
         cluster.cli("fault", "restart", node)
         cluster.cli("status", "--wait", "60", "--excuse-differing-files")
     time.sleep(3)
-    ok(cluster.nodes()[0], "POST", "/v1/append", LINES[1], shards=4)
+    ok(cluster.endpoints()[0], "POST", "/v1/append", LINES[1], shards=4)
     process = process or start()
     stamps, complaints = process.communicate(b"\n".join(LINES[1:]) + b"\n", timeout=60)
 
-    stored = [entry["data"].encode() for entry in ok(cluster.nodes()[0], "GET", "/v1/read", shards=3)["entries"]]
+    stored = [entry["data"].encode() for entry in ok(cluster.endpoints()[0], "GET", "/v1/read", shards=3)["entries"]]
     print("exit status", process.returncode, "stamps", 1 + len(stamps.split()), "stderr", complaints)
     print("bytes sent  ", [len(line) for line in LINES])
     print("bytes stored", [len(line) for line in stored])

@@ -11,13 +11,14 @@ import json
 import threading
 import time
 
-from http_rig import CONTROL, call, create_settled, ok, run
+from http_rig import call, create_settled, ok, run
+from script import CONTROL
 
 MEMBERS = 12 if CONTROL else 16
 
 
 def check(cluster):
-    nodes = {f"east-{number}": node for number, node in enumerate(cluster.nodes(), 1)}
+    nodes = {f"east-{number}": node for number, node in enumerate(cluster.endpoints(), 1)}
     create_settled(nodes["east-1"], "orders", MEMBERS)
     cluster.cli("read", "--topic", "orders", "--group", "billing", "--order", "per-key")
     lane = json.loads(cluster.cli("topic", "describe", "_group.billing", "--json").stdout)["lanes"][0]
@@ -59,7 +60,7 @@ def check(cluster):
     for number in range(MEMBERS):
         threading.Thread(target=work, args=[number], daemon=True).start()
     time.sleep(5)
-    ok(cluster.nodes("far")[0], "POST", "/v1/groups/billing/members", topic="orders")
+    ok(cluster.endpoints("far")[0], "POST", "/v1/groups/billing/members", topic="orders")
     assert offer("before", 20)[0] == 0
     time.sleep(3)
     cluster.cli("fault", "isolate", cut)

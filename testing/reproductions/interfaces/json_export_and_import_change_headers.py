@@ -5,13 +5,14 @@ The control uses names that are in alphabetical order, and a `headers` that says
 """
 import json
 
-from http_rig import CONTROL, call, create_settled, ok, run
+from http_rig import call, create_settled, ok, run
+from script import CONTROL
 
 
 def check(cluster):
     import sennit
 
-    node, client = cluster.nodes()[0], sennit.connect(cluster.file)
+    node, client = cluster.endpoints()[0], sennit.connect(cluster.file)
     for topic in ("source", "by-command", "by-batch", "both"):
         create_settled(node, topic, 1)
     def headers(topic):

@@ -17,7 +17,10 @@ import threading
 import time
 
 from confluent_kafka.admin import NewPartitions
-from kafka_rig import CONTROL, Cluster, Member, Program, Wire, eventually, go_program, java_member, java_program, main, within
+from kafka_programs import Program, go_program, java_member, java_program
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster, Member, eventually
+from script import CONTROL, judge, within
 
 PARTITIONS, SECONDS = 4, 110
 # The clients' programs read these.
@@ -169,7 +172,7 @@ producer.connect().then(async () => {
 
 def test():
     go, java = go_program(GO), java_program(JAVA)
-    cluster = Cluster(regions="east,far" if "two" in sys.argv else "east", nodes=3 if "two" in sys.argv else 4)
+    cluster = KafkaCluster(regions="east,far" if "two" in sys.argv else "east", nodes=3 if "two" in sys.argv else 4)
     kafka = cluster.kafka()
     kafka.create("orders", PARTITIONS)
     names = ["java", "franz", "sarama", "kafkajs", "librdkafka"]
@@ -217,7 +220,7 @@ def test():
             faults.append(kind)
             is_raise_due = len(faults) % 5 == 0
             if kind == "wipe" or is_raise_due:
-                cluster.run("status", "--wait", 60)
+                cluster.must("status", "--wait", 60)
             if is_raise_due:
                 kafka.admin.create_partitions([NewPartitions("orders", PARTITIONS << len(faults) // 5)])["orders"].result()
     wrong = []
@@ -278,4 +281,4 @@ def test():
     return bool(wrong)
 
 
-main(test, 295)
+judge(test, 295)

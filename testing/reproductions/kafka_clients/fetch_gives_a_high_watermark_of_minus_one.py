@@ -11,7 +11,8 @@ import asyncio
 from collections import Counter
 
 from aiokafka import AIOKafkaConsumer, TopicPartition
-from kafka_rig import CONTROL, main, one_region
+from apache_rig import one_region
+from script import CONTROL, judge
 
 PARTITIONS, EACH, LOADS = 1 if CONTROL else 400, 20, 20
 
@@ -40,4 +41,4 @@ def test():
     return bool(short)
 
 
-main(test)
+judge(test)

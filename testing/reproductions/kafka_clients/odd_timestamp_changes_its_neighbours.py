@@ -10,7 +10,9 @@ With `apache`, it runs on Apache Kafka.
 import sys
 import time
 
-from kafka_rig import CONTROL, Program, go_program, main, one_region
+from apache_rig import one_region
+from kafka_programs import Program, go_program
+from script import CONTROL, judge
 
 GO = r"""
 package main
@@ -46,4 +48,4 @@ def test():
     return changed > 0
 
 
-main(test)
+judge(test)

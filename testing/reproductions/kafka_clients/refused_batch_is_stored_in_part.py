@@ -10,13 +10,15 @@ import collections
 import sys
 
 from confluent_kafka import KafkaError
-from kafka_rig import CONTROL, Cluster, Wire, main
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 UNKNOWN = {KafkaError.REQUEST_TIMED_OUT, KafkaError.NOT_ENOUGH_REPLICAS_AFTER_APPEND}
 
 
 def test():
-    cluster = Cluster("--max-bytes", "64MiB", regions="east")
+    cluster = KafkaCluster("--max-bytes", "64MiB", regions="east")
     kafka, failed, number, shown = cluster.kafka(), {}, 0, 0  # noqa: F841
     kafka.create("orders")
     size, count, padding = (1_000_000, 10_000, 78) if "default" in sys.argv else (500_000 if CONTROL else 8_000_000, 7000, 990)
@@ -38,4 +40,4 @@ def test():
     return bool(refused & set(stored))
 
 
-main(test)
+judge(test)

@@ -3,7 +3,10 @@
 With `control`, the member is not static. With `apache`, it runs on Apache Kafka.
 """
 
-from kafka_rig import CONTROL, eventually, java_member, main, one_region, within
+from apache_rig import one_region
+from kafka_programs import java_member
+from kafka_rig import eventually
+from script import CONTROL, judge, within
 
 
 def test():
@@ -24,4 +27,4 @@ def test():
     return refunds() < 10
 
 
-main(test)
+judge(test)

@@ -4,11 +4,11 @@
 import time
 
 import sennit
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 7}, 7)
+    cluster = PlainCluster({"east": 7}, 7)
     status = cluster.status()
     lanes = status["lanes"]
     dead, alive = next((a, b) for a in lanes for b in lanes if not set(a["replicas"]) & set(b["replicas"]))

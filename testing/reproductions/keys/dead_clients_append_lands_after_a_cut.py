@@ -8,7 +8,8 @@ import sys
 import threading
 import time
 
-from rig import Cluster, SetUpFailed, run
+from plain_rig import PlainCluster, run
+from script import SetUpFailed
 
 CLIENT = """
 import sennit, sys
@@ -52,7 +53,7 @@ def scenario(is_control):
     for own in direct.values():
         threading.Thread(target=relay, args=(socket.create_server(("127.0.0.1", own - 50)), own), daemon=True).start()
     dial = "[dial]\n" + "".join(f'{name} = "127.0.0.1:{own}"\n' for name, own in direct.items())
-    cluster = Cluster({"east": 3}, 4, lambda name: f'listen = "127.0.0.1:{direct[name]}"\n{dial}')
+    cluster = PlainCluster({"east": 3}, 4, lambda name: f'listen = "127.0.0.1:{direct[name]}"\n{dial}')
     client = subprocess.Popen([sys.executable, "-c", CLIENT, cluster.file], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     if not client.stdout.readline():
         raise SetUpFailed("the client did not append")

@@ -6,11 +6,11 @@ import shutil
 import time
 
 import sennit
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 3}, 4)
+    cluster = PlainCluster({"east": 3}, 4)
     client = cluster.connect()
     session, topic = client.session(), client.create_topic("gone", 1)
     session.append(topic, "deleted")
@@ -18,7 +18,7 @@ def scenario(is_control):
         session.append(1, f"finished job {n}")
     time.sleep(2)
     cluster.kill("east-1")
-    shutil.copytree(cluster.data("east-1"), f"{cluster.dir}/old")
+    shutil.copytree(cluster.data("east-1"), f"{cluster.home}/old")
     cluster.start("east-1")
     cluster.healthy()
     reader = session.read(1)
@@ -31,10 +31,10 @@ def scenario(is_control):
     cluster.kill(*cluster.names)
     if not is_control:
         shutil.rmtree(cluster.data("east-1"))
-        os.rename(f"{cluster.dir}/old", cluster.data("east-1"))
+        os.rename(f"{cluster.home}/old", cluster.data("east-1"))
     cluster.start("east-1")
     time.sleep(2)
-    done = cluster.cli("read", "--shard", 1, "--from", "oldest", "--limit", 3, "--timeout", "3s")
+    done = cluster.run("read", "--shard", 1, "--from", "oldest", "--limit", 3, "--timeout", "3s")
     try:
         deleted = [entry.data for entry in cluster.connect(timeout=3).session().read(topic, follow=True).batch(3)]
     except (sennit.SennitError, TimeoutError):

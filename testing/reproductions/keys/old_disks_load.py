@@ -17,7 +17,7 @@ import threading
 import time
 
 import sennit
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 SEED, NODES, SECONDS = map(int, sys.argv[1:4])
 REGIONS = ["east", "far"][: int(sys.argv[4]) if sys.argv[4:] else 1]
@@ -171,7 +171,7 @@ def tail(cluster, region, into):
 def hurt(cluster, rng, copies):
     nodes = cluster.nodes(rng.choice(REGIONS))
     for node in rng.sample(nodes, 2):
-        copy = f"{cluster.dir}/copy-{next(ids)}"
+        copy = f"{cluster.home}/copy-{next(ids)}"
         cluster.processes[node].send_signal(signal.SIGSTOP)
         time.sleep(0.02)
         subprocess.run(["cp", "-a", "--sparse=always", cluster.data(node), copy], check=True)
@@ -203,7 +203,7 @@ def hurt(cluster, rng, copies):
         again = rng.choice([nodes, [rng.choice(nodes)], [rng.choice(nodes)]])
         cluster.kill(*again)
         cluster.start(*again)
-    done = cluster.cli("status", "--wait", 60)
+    done = cluster.run("status", "--wait", 60)
     if done.returncode:
         complain(52, cluster.status()["problems"])
     return not done.returncode
@@ -215,7 +215,7 @@ def storm(cluster, rng, copies):
     for _ in range(14):
         step, some = rng.choice(["copy", "copy", "old", "old", "empty", "kill", "pause", "mend", "mend", "mend"]), [victim]
         if step == "copy":
-            copy = f"{cluster.dir}/copy-{next(ids)}"
+            copy = f"{cluster.home}/copy-{next(ids)}"
             os.mkdir(copy)
             if SEED < 300:
                 cluster.processes[victim].send_signal(signal.SIGSTOP)
@@ -246,7 +246,7 @@ def storm(cluster, rng, copies):
         time.sleep(rng.choice([0.02, 0.1, 0.5, 1.5]))
     mend(cluster, nodes)
     print(time.strftime("%T"), "lost", victim, *steps, flush=True)
-    done = cluster.cli("status", "--wait", 60)
+    done = cluster.run("status", "--wait", 60)
     if done.returncode:
         complain(52, cluster.status()["problems"])
     return not done.returncode
@@ -306,8 +306,8 @@ def judge(cluster, region, tailed):
 
 
 def scenario(_):
-    rng, cluster, copies = random.Random(SEED), Cluster(dict.fromkeys(REGIONS, NODES), 4, SETTINGS), collections.defaultdict(list)
-    print(cluster.dir)
+    rng, cluster, copies = random.Random(SEED), PlainCluster(dict.fromkeys(REGIONS, NODES), 4, SETTINGS), collections.defaultdict(list)
+    print(cluster.home)
     tails, roles = {region: [] for region in REGIONS}, [mover, mover, repeater, repeater, batcher, teller, teller, teller, prober, prober]
     threads = [threading.Thread(target=role, args=(cluster, it, random.Random(rng.random()))) for it in REGIONS for role in roles]
     for thread in threads + [threading.Thread(target=tail, args=(cluster, it, tails[it])) for it in REGIONS]:
@@ -321,7 +321,7 @@ def scenario(_):
         thread.join()
     time.sleep(12)
     for node in cluster.names:
-        with open(f"{cluster.dir}/{node}/log") as log:
+        with open(f"{cluster.home}/{node}/log") as log:
             text = log.read()
         if "panicked" in text or cluster.processes[node].poll() is not None:
             complain(62, (node, text[text.find("panicked") :][:400], text[-400:]))

@@ -4,11 +4,11 @@
 import time
 
 import sennit
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 7}, 7)
+    cluster = PlainCluster({"east": 7}, 7)
     lanes = cluster.status()["lanes"]
     dead, alive = next((a, b) for a in lanes for b in lanes if a["lane"] < b["lane"] and not set(a["replicas"]) & set(b["replicas"]))
     client = cluster.connect(timeout=15)

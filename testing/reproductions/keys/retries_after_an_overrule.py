@@ -5,11 +5,11 @@ import collections
 import time
 
 import sennit
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 7}, 7)
+    cluster = PlainCluster({"east": 7}, 7)
     client = cluster.connect()
     keys = [client.new_key() if n % 2 else f"undated:{n}" for n in range(280)]
     for n, key in enumerate(keys):

@@ -3,11 +3,12 @@
 `control` creates the topic with 8 shards."""
 
 import sennit
-from rig import Cluster, SetUpFailed, run
+from plain_rig import PlainCluster, run
+from script import SetUpFailed
 
 
 def scenario(is_control):
-    client = Cluster({"east": 3}, 4).connect()
+    client = PlainCluster({"east": 3}, 4).connect()
     client.create_topic("ledger", 8 if is_control else 1)
     topic, session, key = client.resize_topic("ledger", 8), client.session(), client.new_key()
     for name in ("alice", "bob"):

@@ -2,11 +2,11 @@
 import signal
 import time
 
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 4}, 4)
+    cluster = PlainCluster({"east": 4}, 4)
     cluster.http("east-4", "/v1/append?shards=9", b"price=1")
     if not is_control:
         cluster.processes["east-4"].send_signal(signal.SIGSTOP)

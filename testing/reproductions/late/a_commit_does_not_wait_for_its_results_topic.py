@@ -2,11 +2,12 @@
 
 `control` lets far hear of the topic first. There is no fault.
 """
-from http_rig import CONTROL, call, create_settled, ok, run
+from http_rig import call, create_settled, ok, run
+from script import CONTROL
 
 
 def check(cluster):
-    east, far = cluster.nodes()[0], cluster.nodes("far")[0]
+    east, far = cluster.endpoints()[0], cluster.endpoints("far")[0]
     create_settled(east, "orders", 1)
     ok(far, "POST", "/v1/append", "order", topic="orders")
     member = "/v1/groups/billing/members/" + ok(far, "POST", "/v1/groups/billing/members", topic="orders")["member"]

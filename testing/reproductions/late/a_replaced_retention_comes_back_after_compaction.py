@@ -13,8 +13,8 @@ IS_SPLIT = "split" in sys.argv
 
 
 def check(cluster):
-    admin = AdminClient({"bootstrap.servers": cluster.nodes(port="kafka")[0], "log_level": 0})
-    east, far = cluster.nodes()[0], cluster.nodes("far")[0]
+    admin = AdminClient({"bootstrap.servers": cluster.endpoints(port="kafka")[0], "log_level": 0})
+    east, far = cluster.endpoints()[0], cluster.endpoints("far")[0]
 
     def set_policy(value):
         entry = ConfigEntry("cleanup.policy", value, incremental_operation=AlterConfigOpType.SET)

@@ -12,9 +12,9 @@ from kafka_wire import array, connect, frame, produce, string
 
 
 def check(cluster):
-    node = cluster.nodes()[0]
+    node = cluster.endpoints()[0]
     ok(node, "PUT", "/v1/topics/clicks", shards=1)
-    producer = connect(cluster.nodes(port="kafka")[2])
+    producer = connect(cluster.endpoints(port="kafka")[2])
     if "pause" in sys.argv:
         producer.sendall(produce("clicks", "early", 0))
         time.sleep(1)

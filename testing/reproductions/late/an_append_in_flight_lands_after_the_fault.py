@@ -15,7 +15,7 @@ SECONDS = next((int(word) for word in sys.argv[1:] if word.isdigit()), 8)
 
 
 def check(cluster):
-    other, http, kafka = cluster.nodes()[0], cluster.nodes()[3], cluster.nodes(port="kafka")[3]
+    other, http, kafka = cluster.endpoints()[0], cluster.endpoints()[3], cluster.endpoints(port="kafka")[3]
     topics, finished = [f"prices-{number}" for number in range(24)], []
 
     def work(topic):

@@ -15,7 +15,7 @@ CONTROL = "control" in sys.argv
 
 
 def check(cluster):
-    other, victim = cluster.nodes()[0], cluster.nodes()[3]
+    other, victim = cluster.endpoints()[0], cluster.endpoints()[3]
     topics = [f"prices-{number}" for number in range(2 if MODE == "large" else 8)]
     for topic in topics:
         ok(victim, "PUT", f"/v1/topics/{topic}", shards=1)

@@ -5,12 +5,14 @@ The node has 3 GiB, and must stay up. With `control` the requests are as long, b
 import struct
 import time
 
-from secure_cluster import CONTROL, Cluster, Kafka, compact_array, compact_string, main, say
+from script import CONTROL, main, say
+from secure_kafka import Kafka, compact_array, compact_string
+from secure_rig import SecureCluster
 
 
 def case(folder):
-    cluster = Cluster(folder, memory_mib=3072)
-    token = cluster.token("prometheus")
+    cluster = SecureCluster(folder, memory_mib=3072)
+    token = cluster.add_token("prometheus")
     # An empty name, no partitions, and one empty tagged field.
     forgotten = [compact_string("x" * 10**6) + b"\1\0"] if CONTROL else [b"\1\1\1\7\0"] * 200_000
     request = struct.pack(">iiiibii", -1, 60_000, 1, 1024, 0, 0, -1) + compact_array([]) + compact_array(forgotten) + b"\1\0"

@@ -14,9 +14,9 @@ import time
 from pathlib import Path
 
 import life_judge
-import rig
 import sennit
-from rig import Cluster, background, say
+from deployment_rig import Deployment
+from script import background, children, main, say, wait_until
 
 SEED, SECONDS = int(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] and sys.argv[2].isdigit() else 150
 NODES = 1 if "--one-node" in sys.argv else 3
@@ -30,7 +30,7 @@ class Life:
         (folder / "record").mkdir()
         self.out = open(folder / "record/main.jsonl", "a", buffering=1)
         self.plan = {"phase": 0, "regions": list(OLD), "groups": {}}
-        self.cluster = Cluster(folder, dict.fromkeys(OLD, NODES), ("--lanes", 3, "--shards", 8), relayed=True, spare=[f"south-{n + 1}" for n in range(NODES)]).deploy()
+        self.cluster = Deployment(folder, dict.fromkeys(OLD, NODES), ("--lanes", 3, "--shards", 8), relayed=True, spare=[f"south-{n + 1}" for n in range(NODES)]).deploy()
 
     def note(self, event, **fields):
         self.out.write(json.dumps({"e": event, "t": time.monotonic(), "p": "main", **fields}) + "\n")
@@ -51,7 +51,7 @@ class Life:
         self.count += 1
         command = [sys.executable, Path(__file__).with_name("life_clients.py"), self.folder, role, region, f"{region[0]}{role[:2]}{self.count}"]
         self.procs[role, region, slot] = subprocess.Popen(command, stderr=open(self.folder / "clients.log", "a"))
-        rig.children.append(self.procs[role, region, slot])
+        children.append(self.procs[role, region, slot])
 
     def staff(self, region):
         for role, slot in ("witness", 0), ("write", 0), ("members", 0), ("members", 1):
@@ -76,7 +76,7 @@ class Life:
         east = self.client("east")
         for name, retain in {"orders": "forever", "pay": "forever", "cut": "forever", "results": "forever", "bank": "forever", "brief": None, "longer": None, "shorter": "forever", "aged": f"{life_judge.AGES['aged']}s"}.items():
             self.note("topic", name=name, first=east.create_topic(name, 2, retain).shard(0))
-        assert rig.wait_until(lambda: all(len(self.client(it).topics()) == 9 for it in OLD), 20)
+        assert wait_until(lambda: all(len(self.client(it).topics()) == 9 for it in OLD), 20)
         both = ["orders", "pay"]
         jobs = [
             (("causal", both, "causal", "strict"), {}), (("keys", both, "per-key", "strict"), {}),
@@ -197,7 +197,7 @@ class Life:
         cluster = self.cluster
         self.note("joining")
         cluster.run("status", "--wait", 20)
-        old, before = cluster.running(), shutil.copy(cluster.file, cluster.prod / "before.toml")
+        old, before = cluster.running(), shutil.copy(cluster.file, cluster.home / "before.toml")
         new = [cluster.add_node("south") for _ in range(NODES)]
         cluster.install(*new)
         cluster.start(*new)
@@ -207,7 +207,7 @@ class Life:
             cluster.stop(*nodes)
             cluster.start(*nodes)
             cluster.run("status", "--wait", 10, "--excuse-differing-files", file=before)
-        assert rig.wait_until(lambda: not cluster.show("admin", "found", "--region", "south").returncode, 30)
+        assert wait_until(lambda: not cluster.show("admin", "found", "--region", "south").returncode, 30)
         self.note("founded")
         self.plan["regions"].append("south")
         self.publish()
@@ -222,7 +222,7 @@ class Life:
             time.sleep(R.choice([0.2, 2]))
             self.cluster.kill(*self.cluster.nodes(region))
             self.cluster.cut()
-        assert rig.wait_until(lambda: not self.cluster.show("admin", "retire", region, "--yes", *flags).returncode, 60)
+        assert wait_until(lambda: not self.cluster.show("admin", "retire", region, "--yes", *flags).returncode, 60)
         self.note("retired", region=region, is_lost=bool(flags))
         self.plan["regions"].remove(region)
         self.publish()
@@ -287,4 +287,4 @@ def case(folder):
     return life_judge.judge(folder / "record")
 
 
-rig.main(case, seconds=SECONDS + 330)
+main(case, seconds=SECONDS + 330)

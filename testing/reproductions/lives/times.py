@@ -9,9 +9,8 @@ import sys
 import time
 from collections import defaultdict
 
-import rig
 import sennit
-from rig import background, wait_until
+from script import background, children, main, wait_until
 
 REGIONS, R = ["east", "central", "far"], random.Random(int(sys.argv[1]) if sys.argv[1:] else 1)
 MEMBER = """
@@ -64,7 +63,7 @@ def case(folder):
                 seen[region, entry.origin].append((float(entry.data), time.monotonic()))
 
         def member(region):
-            rig.children.append(process := subprocess.Popen([sys.executable, "-c", MEMBER, file, region], stdout=subprocess.PIPE))
+            children.append(process := subprocess.Popen([sys.executable, "-c", MEMBER, file, region], stdout=subprocess.PIPE))
             commits[process] = []
             background(lambda: [commits[process].append(float(line)) for line in process.stdout])
 
@@ -133,4 +132,4 @@ def case(folder):
     return late
 
 
-rig.main(case, seconds=240)
+main(case, seconds=240)

@@ -5,11 +5,13 @@ members, and a newcomer takes every shard from east's member in the middle of it
 """
 import time
 
-from lib import CONTROL, Cluster, run, sennit
+import sennit
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         orders = east.create_topic("orders", 2)
         east.session().append(orders, "order")
@@ -32,4 +34,4 @@ def case():
         return not members
 
 
-run(case)
+judge(case, seconds=None)

@@ -7,7 +7,9 @@ import subprocess
 import sys
 import time
 
-from lib import CONTROL, Cluster, run, sennit
+import sennit
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def worker(file):
@@ -20,7 +22,7 @@ def worker(file):
 
 def case():
     workers = {}
-    with Cluster("--lanes", "2") as cluster:
+    with DevCluster("--lanes", "2") as cluster:
         def start():
             child = subprocess.Popen([sys.executable, __file__, "worker", cluster.file], stdout=subprocess.PIPE, text=True)
             workers[child.stdout.readline().strip()] = child
@@ -54,4 +56,4 @@ def case():
 if sys.argv[1:2] == ["worker"]:
     worker(sys.argv[2])
 else:
-    run(case)
+    judge(case, seconds=None)

@@ -10,7 +10,9 @@ import sys
 import time
 
 import sennit
-from rig import CONTROL, Biller, Cluster, children, invoiced_twice, main, say, wait_until
+from billing import Biller, invoiced_twice
+from deployment_rig import Deployment
+from script import CONTROL, children, main, say, wait_until
 
 
 def worker(file, token):
@@ -35,7 +37,7 @@ def start_worker(cluster):
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16)).deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16)).deploy()
     east = cluster.connect("east")
     orders = east.create_topic("orders", 1)
     east.create_topic("invoices", 1)

@@ -10,7 +10,8 @@ import subprocess
 import sys
 import time
 
-from lib import CONTROL, Cluster, run
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def worker(address):
@@ -32,7 +33,7 @@ def worker(address):
 
 
 def case():
-    with Cluster("--lanes", "2") as cluster:
+    with DevCluster("--lanes", "2") as cluster:
         client = cluster.connect()
         orders = client.create_topic("orders", 1)
         client.create_topic("invoices", 1)
@@ -54,4 +55,4 @@ def case():
 if sys.argv[1:2] == ["worker"]:
     worker(sys.argv[2])
 else:
-    run(case)
+    judge(case, seconds=None)

@@ -8,7 +8,9 @@ import collections
 import sys
 import time
 
-from lib import CONTROL, Cluster, run, sennit
+import sennit
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def work(client, member):
@@ -22,7 +24,7 @@ def work(client, member):
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         east.create_topic("orders", 1)
         invoices = east.create_topic("invoices", 1)
@@ -45,8 +47,8 @@ def case():
         counts = collections.Counter(order for it in east.session().read(invoices) for order in it.data.decode().split())
         twice, groups = [it for it in counts if counts[it] > 1], [it.describe_group("billing") for it in (east, far)]
         print(f"invoiced twice: {twice}; home: {groups[0].home}; repeated: {[it.repeated for it in groups]}")
-        print("status:", [it.strip() for it in cluster.cli("status").stdout.splitlines() if "billing" in it])
+        print("status:", [it.strip() for it in cluster.run("status").stdout.splitlines() if "billing" in it])
         return bool(twice) and not any(it.repeated for it in groups)
 
 
-run(case)
+judge(case, seconds=None)

@@ -7,7 +7,8 @@ With `control`, far's bookmark is ahead on both shards.
 import time
 from pathlib import Path
 
-from lib import CONTROL, Cluster, run
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def take(client, count, **options):
@@ -23,7 +24,7 @@ def take(client, count, **options):
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         sales, session = east.create_topic("sales", 2), east.session()
         for number in range(20):
@@ -49,4 +50,4 @@ def case():
         return bool(missing)
 
 
-run(case)
+judge(case, seconds=None)

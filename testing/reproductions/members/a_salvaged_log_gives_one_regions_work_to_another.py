@@ -6,7 +6,8 @@ With `control`, the retention is longer than the split.
 """
 import time
 
-from lib import CONTROL, Cluster, run
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def join(client):
@@ -14,7 +15,7 @@ def join(client):
 
 
 def case():
-    with Cluster("--lanes", "2", "--retain-age", "1h" if CONTROL else "15s", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", "--retain-age", "1h" if CONTROL else "15s", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         orders, count, got = east.create_topic("orders", 1), 0, []
         time.sleep(2)
@@ -48,4 +49,4 @@ def case():
         return len(got) < count
 
 
-run(case)
+judge(case, seconds=None)

@@ -5,7 +5,8 @@ central is said to have worked while another region had the group. With `control
 """
 import time
 
-from lib import CONTROL, Cluster, run
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def join(client):
@@ -13,7 +14,7 @@ def join(client):
 
 
 def case():
-    with Cluster("--lanes", "2", "--retain-age", "1h" if CONTROL else "15s", regions="east,central,far") as cluster:
+    with DevCluster("--lanes", "2", "--retain-age", "1h" if CONTROL else "15s", regions="east,central,far") as cluster:
         east, central, far = (cluster.connect(it) for it in ("east", "central", "far"))
         orders = central.create_topic("orders", 1)
         time.sleep(2)
@@ -33,9 +34,9 @@ def case():
         time.sleep(5)
         with join(central):
             time.sleep(1)
-            status = cluster.cli("status")
+            status = cluster.run("status")
             print(f"status exits with {status.returncode}:", [it.strip() for it in status.stdout.splitlines() if "twice" in it])
             return bool(central.describe_group("billing").repeated)
 
 
-run(case)
+judge(case, seconds=None)

@@ -8,16 +8,18 @@ import signal
 import time
 
 from confluent_kafka import TopicPartition
-from kafka_rig import CONTROL, Cluster, Kafka, Wire, main
+from kafka_requests import Wire
+from kafka_rig import Kafka, KafkaCluster
+from script import CONTROL, judge
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=6, lanes=12)
+    cluster = KafkaCluster(regions="east", nodes=6, lanes=12)
     kafka = cluster.kafka()
     kafka.create("orders", 12)
     for partition in range(12):
         kafka.send("orders", range(5), partition)
-    status, metadata = json.loads(cluster.run("status", "--json", "--wait", 60)), kafka.admin.list_topics("orders")
+    status, metadata = json.loads(cluster.must("status", "--json", "--wait", 60)), kafka.admin.list_topics("orders")
     dead = set(status["epoch_lanes"][0]["replicas"])
     holders = {n: {cluster.node_at(metadata.brokers[id].port) for id in it.replicas} for n, it in metadata.topics["orders"].partitions.items()}
     print(dead, status["regions"][0]["controller"], dead in holders.values())
@@ -45,4 +47,4 @@ def test():
     return len(got) < 5
 
 
-main(test)
+judge(test)

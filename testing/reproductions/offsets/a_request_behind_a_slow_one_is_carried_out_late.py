@@ -5,7 +5,9 @@ hang-up. Records that are appended 10 s later must outlast the heal. With `contr
 import struct
 import time
 
-from kafka_rig import CONTROL, Cluster, Wire, main
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 ONE = struct.pack(">i", 1)
 READS = {
@@ -19,10 +21,10 @@ def send(wire, key, version, body):
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=4)
+    cluster = KafkaCluster(regions="east", nodes=4)
     wires = {topic: Wire(cluster.nodes["east-4"]["kafka"]) for topic in READS}
     for topic, wire in wires.items():
-        cluster.run("topic", "create", topic, "--shards", 1)
+        cluster.must("topic", "create", topic, "--shards", 1)
         assert wire.offset(topic, 0, -1) == (0, 0)
     cluster.fault("isolate", "east-4")
     time.sleep(0.5)
@@ -32,12 +34,12 @@ def test():
         send(wire, 21, 0, ONE + Wire.text(topic) + ONE + struct.pack(">iqi", 0, -1, 5000))
     time.sleep(10)
     for topic in wires:
-        cluster.run("append", "--topic", topic, "--key", "17", "new")
+        cluster.must("append", "--topic", topic, "--key", "17", "new")
     cluster.fault("heal")
     time.sleep(12)
-    left = {topic: len(cluster.run("read", "--topic", topic, "--from", "oldest").splitlines()) for topic in wires}
+    left = {topic: len(cluster.must("read", "--topic", topic, "--from", "oldest").splitlines()) for topic in wires}
     print("left of one later record, by the request in front:", left)
     return not all(left.values())
 
 
-main(test)
+judge(test)

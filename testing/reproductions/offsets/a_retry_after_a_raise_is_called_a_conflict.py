@@ -6,7 +6,9 @@ import signal
 import sys
 
 import sennit
-from kafka_rig import CONTROL, Cluster, Program, eventually, main
+from kafka_programs import Program
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge
 
 WORKER = """
 import json, sys, sennit
@@ -22,7 +24,7 @@ for key in sys.stdin:
 
 
 def test():
-    cluster, shown = Cluster(regions="east"), 0
+    cluster, shown = KafkaCluster(regions="east"), 0
     client = sennit.connect(cluster.file)
     for number in range(10):
         name, key = f"ledger{number}", client.new_key()
@@ -41,4 +43,4 @@ def test():
     return shown > 0
 
 
-main(test)
+judge(test)

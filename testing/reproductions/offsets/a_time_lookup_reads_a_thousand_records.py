@@ -6,11 +6,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import KafkaException, TopicPartition
-from kafka_rig import CONTROL, Cluster, main
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 
 def test():
-    kafka = Cluster("--direct", regions="east", nodes=1).kafka()
+    kafka = KafkaCluster("--direct", regions="east", nodes=1).kafka()
     kafka.create("scans", 2)
     for _ in range(50):
         kafka.send("scans", ["x" * (50 if CONTROL else 900_000)] * 20)
@@ -33,4 +34,4 @@ def test():
         return any([ask(0), *threads.map(ask, range(4))])
 
 
-main(test)
+judge(test)

@@ -7,7 +7,10 @@ import random
 import sys
 import time
 
-from kafka_rig import Cluster, Program, Wire, eventually, java_program, main
+from kafka_programs import Program, java_program
+from kafka_requests import Wire
+from kafka_rig import KafkaCluster, eventually
+from script import judge
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 GROUPS, PARTITIONS = 8, 8
@@ -43,7 +46,7 @@ public class Main {
 
 def test():
     command = java_program(JAVA)
-    cluster = Cluster(regions="east", nodes=5, lanes=8)
+    cluster = KafkaCluster(regions="east", nodes=5, lanes=8)
     kafka = cluster.kafka()
     kafka.create("orders", PARTITIONS)
     for partition in range(PARTITIONS):
@@ -71,4 +74,4 @@ def test():
     return bool(back)
 
 
-main(test)
+judge(test)

@@ -8,13 +8,14 @@ import time
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
-from kafka_cluster import IS_CONTROL, Cluster, judge
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def shows_bug():
-    with Cluster("--retain-age", "10s") as cluster:
-        cluster.run("topic", "create", "ledger", "--shards", 1)
-        cluster.run("topic", "set-retention", "ledger", "30d")
+    with DevCluster("--retain-age", "10s", ready_s=60).healthy() as cluster:
+        cluster.must("topic", "create", "ledger", "--shards", 1)
+        cluster.must("topic", "set-retention", "ledger", "30d")
         settings = {"bootstrap.servers": cluster.bootstrap()}
         admin, producer, outcomes = AdminClient(settings), Producer(settings), []
         for n in range(100):
@@ -27,7 +28,7 @@ def shows_bug():
             print(when, {name: it.value for name, it in future.result().items() if name in ("retention.ms", "cleanup.policy")})
 
         describe("at first:")
-        for policy in ["delete"] if IS_CONTROL else ["compact", "delete"]:
+        for policy in ["delete"] if CONTROL else ["compact", "delete"]:
             change = ConfigEntry("cleanup.policy", policy, incremental_operation=AlterConfigOpType.SET)
             [future] = admin.incremental_alter_configs([ConfigResource("topic", "ledger", incremental_configs=[change])]).values()
             future.result()
@@ -39,4 +40,4 @@ def shows_bug():
         return left != 100
 
 
-judge(shows_bug)
+judge(shows_bug, seconds=None)

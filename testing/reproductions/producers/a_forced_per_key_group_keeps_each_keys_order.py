@@ -11,15 +11,16 @@ import time
 
 import sennit
 from confluent_kafka import Producer
-from kafka_cluster import IS_CONTROL, Cluster, judge
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 REGIONS, TOPICS = ["east", "far"], ["orders", "payments"]
 
 
 def shows_bug():
-    with Cluster("--lanes", 4, regions="east,far", nodes=1) as cluster:
+    with DevCluster("--lanes", 4, regions="east,far", nodes=1, ready_s=60).healthy() as cluster:
         for topic in [*TOPICS, "results"]:
-            cluster.run("topic", "create", topic, "--shards", 1 if topic == "results" else 2)
+            cluster.must("topic", "create", topic, "--shards", 1 if topic == "results" else 2)
         time.sleep(2)
         sent, stops_sending, is_over = set(), threading.Event(), threading.Event()
 
@@ -50,14 +51,14 @@ def shows_bug():
             time.sleep(2)
         for turn in range(12):
             if turn % 3 == 0:
-                cluster.run("fault", "split", *REGIONS)
+                cluster.must("fault", "split", *REGIONS)
             if turn in (5, 9):
                 for topic in TOPICS:
-                    cluster.run("topic", "resize", topic, "--shards", turn - 1)
-            if not IS_CONTROL:
-                cluster.run("group", "move", "ledger", "--force", "--region", REGIONS[1 - turn % 2])
+                    cluster.must("topic", "resize", topic, "--shards", turn - 1)
+            if not CONTROL:
+                cluster.must("group", "move", "ledger", "--force", "--region", REGIONS[1 - turn % 2])
             time.sleep(random.uniform(1, 3))
-            cluster.run("fault", "heal")
+            cluster.must("fault", "heal")
             time.sleep(random.uniform(0, 2))
         stops_sending.set()
         time.sleep(2)
@@ -74,4 +75,4 @@ def shows_bug():
         return wrong
 
 
-judge(shows_bug)
+judge(shows_bug, seconds=None)

@@ -8,7 +8,8 @@ import asyncio
 import logging
 
 from aiokafka import AIOKafkaProducer
-from kafka_cluster import IS_CONTROL, Cluster, judge
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 class Retries(logging.Handler):
@@ -22,7 +23,7 @@ async def hangs(bootstrap):
     logging.getLogger("aiokafka").addHandler(Retries())
     producer = AIOKafkaProducer(bootstrap_servers=bootstrap, enable_idempotence=True, max_request_size=4 << 20)
     await producer.start()
-    for name, value in [("first", b"first"), ("second", bytes(10 if IS_CONTROL else 2 << 20)), ("third", b"third")]:
+    for name, value in [("first", b"first"), ("second", bytes(10 if CONTROL else 2 << 20)), ("third", b"third")]:
         sending = asyncio.ensure_future(producer.send_and_wait("orders", value))
         if not (await asyncio.wait([sending], timeout=90))[0]:
             print(f"{name}: no outcome after 90 s and {len(Retries.seen)} retries. The last: {Retries.seen[-1:]}")
@@ -32,10 +33,10 @@ async def hangs(bootstrap):
 
 
 def shows_bug():
-    with Cluster() as cluster:
-        cluster.run("topic", "create", "orders", "--shards", 1)
+    with DevCluster(ready_s=60).healthy() as cluster:
+        cluster.must("topic", "create", "orders", "--shards", 1)
         return asyncio.new_event_loop().run_until_complete(hangs(cluster.bootstrap()))
 
 
 if __name__ == "__main__":
-    judge(shows_bug)
+    judge(shows_bug, seconds=None)

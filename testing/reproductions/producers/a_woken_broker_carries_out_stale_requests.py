@@ -12,7 +12,8 @@ import time
 
 from confluent_kafka import OFFSET_END, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
-from kafka_cluster import IS_CONTROL, Cluster, judge
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def send(producer, value):
@@ -33,7 +34,7 @@ def until_done(call):
 
 
 def shows_bug():
-    with Cluster(nodes=4) as cluster:
+    with DevCluster(nodes=4, ready_s=60).healthy() as cluster:
         settings = {"bootstrap.servers": cluster.bootstrap(), "log_level": 0}
         timeouts = {"socket.timeout.ms": 5000, "request.timeout.ms": 5000, "socket.connection.setup.timeout.ms": 2000}
         admin = AdminClient(settings)
@@ -63,9 +64,9 @@ def shows_bug():
             send(producer, value)
         assert cluster.values("orders", "--from", "oldest")[-100:] == values
         time.sleep(10)
-        if IS_CONTROL:
+        if CONTROL:
             cluster.paused.clear()
-            cluster.run("fault", "restart", victim)
+            cluster.must("fault", "restart", victim)
         else:
             cluster.resume(victim)
         time.sleep(6)
@@ -74,4 +75,4 @@ def shows_bug():
         return left[-100:] != values
 
 
-judge(shows_bug)
+judge(shows_bug, seconds=None)

@@ -12,13 +12,14 @@ import time
 
 import sennit
 from confluent_kafka import Producer
-from kafka_cluster import IS_CONTROL, Cluster, judge
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with DevCluster(ready_s=60).healthy() as cluster:
         for topic in ["orders", "payments", "results"]:
-            cluster.run("topic", "create", topic, "--shards", 2 if IS_CONTROL and topic != "results" else 1)
+            cluster.must("topic", "create", topic, "--shards", 2 if CONTROL and topic != "results" else 1)
         settings = {"partitioner": "murmur2_random", "enable.idempotence": True, "log_level": 0}
         producer, is_over = Producer(settings | {"bootstrap.servers": cluster.bootstrap()}), threading.Event()
 
@@ -45,11 +46,11 @@ def shows_bug():
         for _ in range(2):
             threading.Thread(target=work, daemon=True).start()
         produce("orders", [0])
-        if not IS_CONTROL:
+        if not CONTROL:
             for topic in ["orders", "payments"]:
-                cluster.run("topic", "resize", topic, "--shards", 2)
+                cluster.must("topic", "resize", topic, "--shards", 2)
         time.sleep(15)
-        print(cluster.run("group", "describe", "ledger"))
+        print(cluster.must("group", "describe", "ledger"))
         keys = range(1, 41)
         produce("orders", keys)
         produce("payments", keys)
@@ -65,4 +66,4 @@ def shows_bug():
         return bool(early)
 
 
-judge(shows_bug)
+judge(shows_bug, seconds=None)

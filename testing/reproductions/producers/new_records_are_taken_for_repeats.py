@@ -12,7 +12,9 @@ import sys
 import time
 
 from confluent_kafka.admin import AdminClient, NewTopic
-from kafka_cluster import IS_CONTROL, Cluster, KafkaJs, judge
+from dev_rig import DevCluster
+from kafka_programs import KafkaJs
+from script import CONTROL, judge
 
 
 def shows_bug_on(cluster):
@@ -28,10 +30,10 @@ def shows_bug_on(cluster):
         producer = KafkaJs(cluster, idempotent=True)
     assert "ok" in producer.send("orders", [{"partition": one, "value": "first"}])
     messages = [{"partition": one, "value": f"bulk {n}"} for n in range(50)]
-    if is_paused and not IS_CONTROL:
+    if is_paused and not CONTROL:
         for node in cluster.nodes:
             cluster.pause(node)
-    elif not IS_CONTROL:
+    elif not CONTROL:
         messages.append({"partition": other, "value": "x" * (2 << 20)})
     print("the send of 50:", str(producer.send("orders", messages))[:120])
     for node in list(cluster.paused):
@@ -46,9 +48,9 @@ def shows_bug_on(cluster):
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with DevCluster(ready_s=60).healthy() as cluster:
         return shows_bug_on(cluster)
 
 
 if __name__ == "__main__":
-    judge(shows_bug)
+    judge(shows_bug, seconds=None)

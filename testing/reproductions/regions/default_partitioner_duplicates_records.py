@@ -5,14 +5,15 @@ import collections
 import threading
 import time
 
-from devcluster import CONTROL, run
+from http_rig import run
+from script import CONTROL
 
 
 def check(c):
     from confluent_kafka import KafkaError, KafkaException, Producer
-    east = c.client("east")
+    east = c.connect("east")
     payments, _ = east.create_topic("payments", 12), east.create_topic("audit", 12)
-    settings = {"bootstrap.servers": c.brokers("east"), "enable.idempotence": True, "log_level": 0}
+    settings = {"bootstrap.servers": c.bootstrap("east"), "enable.idempotence": True, "log_level": 0}
     producer, outcomes = Producer(settings | ({"partitioner": "murmur2_random"} if CONTROL else {})), collections.Counter()
 
     acknowledged = {}
@@ -20,8 +21,8 @@ def check(c):
     def faults():
         for turn in range(8):
             time.sleep(2)
-            c.cli("fault", "restart", f"east-{turn % 4 + 1}")
-            c.cli("status", "--wait", "4", check=False)
+            c.must("fault", "restart", f"east-{turn % 4 + 1}")
+            c.run("status", "--wait", "4")
 
     def note(error, record):
         outcomes[record.topic(), error.name() if error else "ok"] += 1
@@ -74,4 +75,4 @@ def check(c):
     return twice or lost or moved or left or not acknowledged
 
 
-run(check, "east", 4)
+run(check, "east", 4, seconds=240)

@@ -3,7 +3,8 @@ Far's entries came after the group's start, so some member must get them, though
 `control` leaves the split out."""
 import time
 
-from devcluster import CONTROL, run
+from http_rig import run
+from script import CONTROL
 
 
 def work(member, seconds, done):
@@ -22,11 +23,11 @@ def work(member, seconds, done):
 
 
 def check(c):
-    east, far, done = c.client("east"), c.client("far"), []
+    east, far, done = c.connect("east"), c.connect("far"), []
     here, there = east.create_topic("orders", 1), far.create_topic("orders", 1)
     time.sleep(2)
     if not CONTROL:
-        c.cli("fault", "split", "east", "far")
+        c.must("fault", "split", "east", "far")
         time.sleep(3)
     home = east.session().join_group("billing", here, start="end")
     east.session().append(here, "first")
@@ -39,8 +40,8 @@ def check(c):
     with far.session().join_group("billing", there, start="end") as other:
         far.session().append(there, "later")
         work(other, 3, done)
-    c.cli("fault", "heal")
-    c.cli("status", "--wait", "20", check=False)
+    c.must("fault", "heal")
+    c.run("status", "--wait", "20")
     time.sleep(2)
     home = east.session().join_group("billing", here, start="end")
     far.session().append(there, "last")
@@ -48,8 +49,8 @@ def check(c):
         work(home, 1, done)
     work(home, 5, done)
     missed = [order for order in orders if order not in done]
-    print(f"{len(missed)} of 20 acknowledged orders reached no member; lag {east.describe_group('billing').lag_entries}; status", c.cli("status", check=False).returncode)
+    print(f"{len(missed)} of 20 acknowledged orders reached no member; lag {east.describe_group('billing').lag_entries}; status", c.run("status").returncode)
     return missed
 
 
-run(check, "east,far")
+run(check, "east,far", seconds=240)

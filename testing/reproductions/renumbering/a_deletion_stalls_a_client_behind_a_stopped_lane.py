@@ -10,14 +10,15 @@ import time
 from contextlib import suppress
 
 import sennit
-from kafka_rig import BINARY, CONTROL, Cluster, main
+from kafka_rig import KafkaCluster
+from script import BINARY, CONTROL, judge
 
 
 def test():
-    cluster = Cluster("--direct", regions="east", nodes=7, lanes=7)
+    cluster = KafkaCluster("--direct", regions="east", nodes=7, lanes=7)
     client = sennit.connect(cluster.file, timeout=12)
     kept, old = client.create_topic("kept", 7), client.create_topic("old", 7)
-    status, metadata = json.loads(cluster.run("status", "--json", "--wait", 60)), cluster.kafka().admin.list_topics(timeout=10)
+    status, metadata = json.loads(cluster.must("status", "--json", "--wait", 60)), cluster.kafka().admin.list_topics(timeout=10)
 
     def holders(topic, number):
         return {cluster.node_at(metadata.brokers[it].port) for it in metadata.topics[topic].partitions[number].replicas}
@@ -58,4 +59,4 @@ def test():
     return longest > 5
 
 
-main(test, 60)
+judge(test, 60)

@@ -10,11 +10,13 @@ import time
 
 from confluent_kafka import KafkaException
 from kafka_proxy import proxied
-from kafka_rig import CONTROL, Cluster, main, values_of, within
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge, within
 
 
 def test():
-    kafka, outcomes, is_late = Cluster(regions="east", nodes=1, lanes=2).kafka(), {}, threading.Event()
+    kafka, outcomes, is_late = KafkaCluster(regions="east", nodes=1, lanes=2).kafka(), {}, threading.Event()
     kafka.create("orders")
     with proxied([kafka.bootstrap], edit_answer=lambda answer: within(60, lambda: not is_late.is_set()) and answer) as bootstrap:
         producer = kafka.producer(bootstrap_servers=bootstrap, linger_ms=5000, message_timeout_ms=8000, socket_max_fails=1 if CONTROL else 3)
@@ -45,4 +47,4 @@ def test():
     return bool(twice)
 
 
-main(test)
+judge(test)

@@ -8,14 +8,15 @@ import sys
 import time
 
 from confluent_kafka import KafkaException
-
-from kafka_rig import CONTROL, Cluster, main, values_of
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 TIMESTAMP = 0 if "plain" in sys.argv[1:] else 1_790_000_000_000
 
 
 def test():
-    kafka = Cluster(regions="east", lanes=3).kafka()
+    kafka = KafkaCluster(regions="east", lanes=3).kafka()
     kafka.create("clicks")
     kafka.create("old")
     producer, errors, sent = kafka.producer(message_timeout_ms=3000), set(), 0
@@ -49,4 +50,4 @@ def test():
     return stored != sent
 
 
-main(test)
+judge(test)

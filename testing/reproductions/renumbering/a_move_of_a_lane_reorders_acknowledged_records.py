@@ -8,17 +8,19 @@ import sys
 import threading
 import time
 
-from kafka_rig import Cluster, main, values_of
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import judge
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 PARTITIONS, PRODUCERS = 16, 4
 
 
 def test():
-    cluster = Cluster(regions="east", nodes=3, lanes=16)
+    cluster = KafkaCluster(regions="east", nodes=3, lanes=16)
     kafka = cluster.kafka()
     kafka.create("prices", PARTITIONS)
-    cluster.run("status", "--wait", 60)
+    cluster.must("status", "--wait", 60)
     settings = {"enable_idempotence": False, "retries": 0, "topic_metadata_refresh_interval_ms": 500, "metadata_max_age_ms": 900_000}
     producers = [kafka.producer(**settings, **({"max_in_flight": 1} if "one" in sys.argv else {})) for _ in range(PRODUCERS)]
     failed, stops = set(), threading.Event()
@@ -60,4 +62,4 @@ def test():
     return bool(late)
 
 
-main(test)
+judge(test)

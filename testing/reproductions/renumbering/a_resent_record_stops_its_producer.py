@@ -9,7 +9,10 @@ With `control`, the second copy's timestamp is a millisecond later. With `java`,
 import sys
 
 from confluent_kafka import KafkaException
-from kafka_rig import CONTROL, Cluster, Program, java_program, main, values_of, within
+from kafka_programs import Program, java_program
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge, within
 
 JAVA = r"""
 import java.util.*;
@@ -33,7 +36,7 @@ public class Main {
 
 
 def test():
-    kafka = Cluster(regions="east", nodes=1, lanes=2).kafka()
+    kafka = KafkaCluster(regions="east", nodes=1, lanes=2).kafka()
     for topic in "java", "librdkafka", "other":
         kafka.create(topic)
     java = Program(*java_program(JAVA), kafka.bootstrap, int(CONTROL))
@@ -56,4 +59,4 @@ def test():
     return stored["java"] != 12 if "java" in sys.argv else set(stored.values()) != {12}
 
 
-main(test)
+judge(test)

@@ -8,13 +8,14 @@ With `control`, no topic is deleted.
 import sys
 import time
 
-from kafka_rig import CONTROL, Cluster, Member, eventually, main
+from kafka_rig import KafkaCluster, Member, eventually
+from script import CONTROL, judge
 
 IS_MERGED = "merged" in sys.argv[1:]
 
 
 def test():
-    cluster = Cluster(regions="east")
+    cluster = KafkaCluster(regions="east")
     kafka = cluster.kafka()
 
     def renew(topic):
@@ -37,12 +38,12 @@ def test():
     if IS_MERGED:
         renew("refunds")
     time.sleep(3)
-    cluster.run("read", "--topic", "orders", "--bookmark", "place")
-    cluster.run("snapshot", "save", "state", "--bookmark", "place", input="state")
-    print(cluster.run("snapshot", "trim", "state", "--topic", "orders").splitlines()[0])
+    cluster.must("read", "--topic", "orders", "--bookmark", "place")
+    cluster.must("snapshot", "save", "state", "--bookmark", "place", input="state")
+    print(cluster.must("snapshot", "trim", "state", "--topic", "orders").splitlines()[0])
     got = cluster.kafka().work("billing", topic, 5, seconds=4, auto_offset_reset="earliest")
     print(f"the restarted member got {len(got)} of the 5 uncommitted records")
     return len(got) < 5
 
 
-main(test)
+judge(test)

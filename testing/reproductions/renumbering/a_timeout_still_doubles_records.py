@@ -12,11 +12,13 @@ import time
 
 from confluent_kafka import KafkaException
 from kafka_proxy import proxied
-from kafka_rig import CONTROL, Cluster, main, values_of
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster
+from script import CONTROL, judge
 
 
 def test():
-    kafka, outcomes, is_losing = Cluster(regions="east", nodes=1, lanes=2).kafka(), {}, threading.Event()
+    kafka, outcomes, is_losing = KafkaCluster(regions="east", nodes=1, lanes=2).kafka(), {}, threading.Event()
     kafka.create("orders")
     with proxied([kafka.bootstrap], edit_answer=lambda answer: None if is_losing.is_set() else answer) as bootstrap:
         producer = kafka.producer(bootstrap_servers=bootstrap, linger_ms=5000, message_timeout_ms=8000, reconnect_backoff_max_ms=200)
@@ -47,4 +49,4 @@ def test():
     return bool(twice)
 
 
-main(test)
+judge(test)

@@ -7,14 +7,13 @@ import gzip
 import os
 import subprocess
 
-import kafka_rig
-from kafka_rig import BINARY, CONTROL, Cluster, eventually, main
-from kafka_wire import Connection, batch
+from kafka_rig import KafkaCluster, eventually
+from wire import Connection, batch
+from script import BINARY, CONTROL, judge
 
 
 def test():
-    kafka_rig.BINARY = BINARY if CONTROL else os.environ["RELEASE_0_5"]
-    cluster = Cluster(regions="east", nodes=1, lanes=2)
+    cluster = KafkaCluster(regions="east", nodes=1, lanes=2, program=BINARY if CONTROL else os.environ["RELEASE_0_5"])
     kafka, log = cluster.kafka(), f"{cluster.top}/again.log"
     kafka.create("orders")
     broker = Connection(kafka.bootstrap)
@@ -29,4 +28,4 @@ def test():
     return all(code for code, _ in answers)
 
 
-main(test)
+judge(test)

@@ -10,19 +10,19 @@ import subprocess
 import time
 from pathlib import Path
 
-import kafka_rig
-from kafka_rig import BINARY, CONTROL, Cluster, eventually, folder, main, within
+from kafka_rig import KafkaCluster, eventually
+from script import BINARY, CONTROL, folder, judge, within
 
 
 def test():
-    kafka_rig.BINARY, bucket = os.environ["RELEASE_0_5"], Path(folder())
-    cluster = Cluster("--bucket", bucket, "--retain-age", "15s", regions="east", nodes=1, lanes=1)
+    bucket = Path(folder())
+    cluster = KafkaCluster("--bucket", bucket, "--retain-age", "15s", regions="east", nodes=1, lanes=1, program=os.environ["RELEASE_0_5"])
     if not CONTROL:
         kafka = cluster.kafka()
         kafka.committed("billing")
-        cluster.run("topic", "set-retention", "_kafka.groups", "default")
+        cluster.must("topic", "set-retention", "_kafka.groups", "default")
     cluster.close()
-    kafka_rig.BINARY = BINARY
+    cluster.program = BINARY
     [config] = Path(cluster.dir).rglob("node.toml")
     text = config.read_text()
     text += "" if "[tuning]" in text else "\n[tuning]\n"
@@ -32,17 +32,17 @@ def test():
     eventually(lambda: "Ready" in log.read_text())
 
     def large_objects():
-        cluster.run("append", "--shard", 0, "more")
+        cluster.must("append", "--shard", 0, "more")
         time.sleep(0.3)
         return subprocess.run(["find", bucket, "-type", "f", "-size", "+100k"], check=False, capture_output=True).stdout
 
-    cluster.run("append", "--shard", 0, input=os.urandom(300_000).hex())
+    cluster.must("append", "--shard", 0, input=os.urandom(300_000).hex())
     eventually(large_objects, 20)
     began = time.monotonic()
     is_freed = within(35, lambda: not large_objects())
     print(f"the expired object is gone: {is_freed}, after {time.monotonic() - began:.0f} s")
-    print(cluster.run("topic", "list"), "warnings:", json.loads(cluster.run("status", "--json"))["warnings"])
-    return not is_freed and (CONTROL or '"forever"' in cluster.run("topic", "describe", "_kafka.groups", "--json"))
+    print(cluster.must("topic", "list"), "warnings:", json.loads(cluster.must("status", "--json"))["warnings"])
+    return not is_freed and (CONTROL or '"forever"' in cluster.must("topic", "describe", "_kafka.groups", "--json"))
 
 
-main(test)
+judge(test)

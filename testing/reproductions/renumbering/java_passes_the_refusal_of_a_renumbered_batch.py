@@ -4,7 +4,10 @@ and the partition's next record is refused as too large, so Java renumbers the f
 
 import time
 
-from kafka_rig import CONTROL, Cluster, Program, eventually, java_program, main, values_of, within
+from kafka_programs import Program, java_program
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster, eventually
+from script import CONTROL, judge, within
 
 JAVA = r"""
 import java.util.*;
@@ -25,7 +28,7 @@ public class Main {
 
 
 def test():
-    cluster = Cluster(regions="east", lanes=1)
+    cluster = KafkaCluster(regions="east", lanes=1)
     kafka = cluster.kafka()
     kafka.create("orders")
     java = Program(*java_program(JAVA), kafka.bootstrap)
@@ -45,4 +48,4 @@ def test():
     return stored.count("payment") > 1
 
 
-main(test)
+judge(test)

@@ -9,8 +9,11 @@ import sys
 import threading
 import time
 
+from kafka_programs import Program, java_program
 from kafka_proxy import proxied
-from kafka_rig import Cluster, Program, eventually, java_program, main, values_of, within
+from kafka_requests import values_of
+from kafka_rig import KafkaCluster, eventually
+from script import judge, within
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
 
@@ -35,10 +38,10 @@ public class Main {
 
 def test():
     command = java_program(JAVA)
-    cluster = Cluster(regions="east", nodes=4, lanes=1)
+    cluster = KafkaCluster(regions="east", nodes=4, lanes=1)
     kafka = cluster.kafka()
     kafka.create("orders")
-    cluster.run("status", "--wait", 60)
+    cluster.must("status", "--wait", 60)
     loses, has_hung = threading.Event(), threading.Event()
 
     def lose(frame):
@@ -79,4 +82,4 @@ def test():
     return max(collections.Counter(stored).values()) > 1 or any(java.all(name) != [["acknowledged"]] for name in old)
 
 
-main(test)
+judge(test)

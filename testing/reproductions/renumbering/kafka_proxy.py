@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from kafka_wire import METADATA, PRODUCE
+from wire import METADATA, PRODUCE
 
 # Returns the frame to pass on, or None to close the connection.
 Edit = Callable[[bytes], bytes | None]

@@ -6,11 +6,12 @@ Eight groups do this side by side. With `control`, the two restart a second apar
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from kafka_rig import CONTROL, Cluster, Member, eventually, main
+from kafka_rig import KafkaCluster, Member, eventually
+from script import CONTROL, judge
 
 
 def test():
-    kafka = Cluster(regions="east").kafka()
+    kafka = KafkaCluster(regions="east").kafka()
     kafka.create("orders", 4)
 
     def is_rebalanced(group):
@@ -37,4 +38,4 @@ def test():
     return rebalanced > 0
 
 
-main(test)
+judge(test)

@@ -7,7 +7,9 @@ done them, so it must get them. With `control`, no member joins in far.
 import contextlib
 import time
 
-from lib import CONTROL, Cluster, run, sennit
+import sennit
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def work(client, **options):
@@ -16,7 +18,7 @@ def work(client, **options):
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         orders = east.create_topic("orders", 1)
         work(east)
@@ -38,4 +40,4 @@ def case():
         return len(got) < 20
 
 
-run(case)
+judge(case, seconds=None)

@@ -5,7 +5,9 @@ and ten orders that it has yet to get are trimmed. The worker must get `Trimmed`
 """
 import time
 
-from lib import CONTROL, Cluster, run, sennit
+import sennit
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def work(client):
@@ -16,7 +18,7 @@ def work(client):
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east = cluster.connect("east")
         orders, session = east.create_topic("orders", 1), east.session()
         work(east)
@@ -39,4 +41,4 @@ def case():
             return False
 
 
-run(case)
+judge(case, seconds=None)

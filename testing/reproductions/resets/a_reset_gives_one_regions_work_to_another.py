@@ -5,7 +5,8 @@ After the heal, far must get those orders too. With `control`, east does not res
 """
 import time
 
-from lib import CONTROL, Cluster, run
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def work(client):
@@ -20,7 +21,7 @@ def work(client):
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         orders = east.create_topic("orders", 1)
         work(east)
@@ -42,4 +43,4 @@ def case():
         return got != list(range(20))
 
 
-run(case)
+judge(case, seconds=None)

@@ -7,7 +7,9 @@ trim of them must not stop the group. With `control`, far starts from the beginn
 import time
 from pathlib import Path
 
-from lib import CONTROL, Cluster, run, sennit
+import sennit
+from dev_rig import DevCluster
+from script import CONTROL, judge
 
 
 def take(client, count, **options):
@@ -23,7 +25,7 @@ def take(client, count, **options):
 
 
 def case():
-    with Cluster("--lanes", "2", regions="east,far") as cluster:
+    with DevCluster("--lanes", "2", regions="east,far") as cluster:
         east, far = cluster.connect("east"), cluster.connect("far")
         orders, session = east.create_topic("orders", 2), east.session()
         Path(cluster.top, "start").write_text(session.read(orders).bookmark)
@@ -52,4 +54,4 @@ def case():
             return True
 
 
-run(case)
+judge(case, seconds=None)

@@ -7,12 +7,13 @@ The group must get the other 19. With `control`, far's worker has no new order t
 import os
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     regions, flags = dict.fromkeys(("east", "central", "far"), 3), ("--lanes", 2, "--shards", 16)
-    cluster, new = Cluster(folder, regions, flags, program=os.environ["RELEASE_0_5"], relayed=True).deploy(), os.environ["SENNIT"]
+    cluster, new = Deployment(folder, regions, flags, program=os.environ["RELEASE_0_5"], relayed=True).deploy(), os.environ["SENNIT"]
     read = ("read", "--topic", "orders", "--group", "billing", "--region")
     cluster.must("topic", "create", "orders", "--shards", 1)
     cluster.must("append", "--topic", "orders", input="\n".join(f"order-{it}" for it in range(20)))

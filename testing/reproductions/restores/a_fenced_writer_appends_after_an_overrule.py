@@ -2,8 +2,8 @@
 
 Every other lane still has the fence. With `--control` one disk of the lane keeps it too.
 """
-from disk_rig import main, say
 from loss_rig import LosingLane, attempt
+from script import main, say
 
 
 def case(folder):
@@ -20,4 +20,4 @@ def case(folder):
     return [f"the shard has {stored}"] * ("2 by the fenced writer" in stored)
 
 
-main(case)
+main(case, seconds=285)

@@ -3,8 +3,8 @@
 The group commits 50 records that the partition's lane then loses. 100 new records are produced once `status` is healthy.
 The group, whose `auto.offset.reset` is `earliest`, must get them all or an error. With `--control` one disk keeps everything.
 """
-from disk_rig import main, say
 from loss_rig import LosingLane
+from script import main, say
 
 
 def case(folder):
@@ -24,4 +24,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

@@ -5,8 +5,8 @@ In the restored cluster the group must get them all. With `--control` it consume
 """
 import time
 
-from disk_rig import main, say, wait_until
 from loss_rig import CONTROL, Cluster, lane_of
+from script import main, say, wait_until
 
 
 def case(folder):
@@ -26,7 +26,7 @@ def case(folder):
     new, faults = [f"new{n}" for n in range(100)], []
     cluster.produce(topic, new)
     if not CONTROL:
-        assert wait_until(cluster.is_backed_up, 90)
+        assert wait_until(cluster.is_backed_up, 90, every=0.2)
         cluster.kill()
         cluster = cluster.restore("restored")
         cluster.must("status", "--wait", 60)
@@ -39,4 +39,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

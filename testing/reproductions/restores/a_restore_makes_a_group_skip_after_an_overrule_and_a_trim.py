@@ -7,8 +7,8 @@ import time
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import AdminClient
-from disk_rig import main, say, wait_until
 from loss_rig import CONTROL, Cluster, lane_of
+from script import main, say, wait_until
 
 
 def offset_of(cluster, topic, value):
@@ -39,7 +39,7 @@ def case(folder):
     admin = AdminClient(cluster.kafka())
     next(iter(admin.delete_records([TopicPartition(topic, 0, offset_of(cluster, topic, b"new10"))]).values())).result(30)
     if not CONTROL:
-        assert wait_until(cluster.is_backed_up, 90)
+        assert wait_until(cluster.is_backed_up, 90, every=0.2)
         cluster.kill()
         cluster = cluster.restore("restored")
         cluster.must("status", "--wait", 60)
@@ -52,4 +52,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

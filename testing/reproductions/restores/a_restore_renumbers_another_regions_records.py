@@ -7,8 +7,8 @@ in the new numbering, and the group must get no committed record again. With `--
 import time
 
 from confluent_kafka import Consumer, TopicPartition
-from disk_rig import main, say, wait_until
 from loss_rig import CONTROL, Cluster
+from script import main, say, wait_until
 
 
 def offsets(cluster):
@@ -33,7 +33,7 @@ def case(folder):
     reader = sessions["east"].read(topic)
     assert len(list(reader)) == 20
     old.heal()
-    assert wait_until(lambda: len(offsets(old)) == 40, 30)
+    assert wait_until(lambda: len(offsets(old)) == 40, 30, every=0.2)
     if not CONTROL:
         sessions["east"].trim(topic, reader.bookmark)
     consumer = Consumer(old.kafka("far", group_id="billing", enable_auto_commit=False, auto_offset_reset="earliest"))
@@ -44,7 +44,7 @@ def case(folder):
     consumer.close()
     time.sleep(2)
     before = offsets(old)
-    assert len(before) == 40 and wait_until(old.is_backed_up, 60)
+    assert len(before) == 40 and wait_until(old.is_backed_up, 60, every=0.2)
     old.kill()
 
     new = old.restore("new", "east")
@@ -60,4 +60,4 @@ def case(folder):
     return faults + [f"{len(repeated)} committed records came again"] * bool(repeated)
 
 
-main(case)
+main(case, seconds=285)

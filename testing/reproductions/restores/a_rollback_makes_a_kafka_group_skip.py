@@ -6,8 +6,8 @@ With `restore`, the commits miss the bucket instead, and the cluster is restored
 import sys
 
 from confluent_kafka import Consumer, TopicPartition
-from disk_rig import main, say, wait_until
 from loss_rig import CONTROL, Cluster, LosingLane
+from script import main, say, wait_until
 
 GROUPS = [f"group-{n}" for n in range(40)]
 
@@ -47,10 +47,10 @@ def restored(folder):
     cluster.connect().create_topic("orders", 1, "forever")
     cluster.produce("orders", ["waiting"] * 10)
     commit(cluster, "early", "orders")
-    assert wait_until(cluster.is_backed_up, 90)
+    assert wait_until(cluster.is_backed_up, 90, every=0.2)
     for group in GROUPS:
         commit(cluster, group, "orders")
-    assert not CONTROL or wait_until(cluster.is_backed_up, 90)
+    assert not CONTROL or wait_until(cluster.is_backed_up, 90, every=0.2)
     cluster.kill()
     cluster = cluster.restore("restored")
     cluster.must("status", "--wait", 60)
@@ -72,4 +72,4 @@ def case(folder):
     return faults + ["the doubt outlasts forget-loss"] * ("POLICY_VIOLATION" in places(cluster, topic))
 
 
-main(case)
+main(case, seconds=285)

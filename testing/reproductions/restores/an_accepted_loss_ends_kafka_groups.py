@@ -8,8 +8,8 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka.admin import AdminClient
-from disk_rig import main, say
 from loss_rig import CONTROL, Cluster, attempt, lane_of
+from script import main, say
 
 
 def case(folder):
@@ -47,4 +47,4 @@ def case(folder):
     return [f"{len(failed)} of 24 groups cannot join, though status is healthy: {failed}"] * bool(failed)
 
 
-main(case)
+main(case, seconds=285)

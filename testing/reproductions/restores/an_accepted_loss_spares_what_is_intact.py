@@ -2,8 +2,8 @@
 import os
 
 from confluent_kafka import Consumer, TopicPartition
-from disk_rig import main
 from loss_rig import Cluster, attempt
+from script import main
 
 
 def first_at(cluster, offset):
@@ -34,4 +34,4 @@ def case(folder):
     return [f"the commits are {commits}"] * (commits != [5, 25]) + [f"fetches gave {wrong}"] * bool(wrong)
 
 
-main(case)
+main(case, seconds=285)

@@ -4,8 +4,8 @@ A topic is raised from 2 shards to 8, and 40 seats are sold. Only the epoch lane
 or retention is missing. A read from the beginning must give every sale or an error, and no seat may be sold twice.
 With `--control` one disk keeps everything.
 """
-from disk_rig import main
 from loss_rig import LosingLane, attempt
+from script import main
 
 
 def apply(sold, entry):
@@ -34,4 +34,4 @@ def case(folder):
     return faults + [f"{again} seats were sold twice"] * (isinstance(again, int) and again > 0)
 
 
-main(case)
+main(case, seconds=285)

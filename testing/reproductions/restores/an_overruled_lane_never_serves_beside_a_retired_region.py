@@ -8,8 +8,8 @@ import shutil
 import sys
 import time
 
-from disk_rig import main, say
 from loss_rig import CONTROL, Cluster, attempt
+from script import main, say
 
 
 def case(folder):
@@ -41,4 +41,4 @@ def case(folder):
     return [f"{name} fails" for name, call in calls.items() if isinstance(attempt(name, call), Exception)]
 
 
-main(case)
+main(case, seconds=285)

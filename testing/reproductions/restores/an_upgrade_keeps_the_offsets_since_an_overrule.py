@@ -7,8 +7,8 @@ import os
 import time
 
 from confluent_kafka import Consumer, TopicPartition
-from disk_rig import main, say
 from loss_rig import Cluster, lane_of
+from script import main, say
 
 
 def read(cluster, topic, offset):
@@ -82,4 +82,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

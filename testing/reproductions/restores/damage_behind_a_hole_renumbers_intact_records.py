@@ -11,7 +11,7 @@ import time
 
 import loss_rig
 from confluent_kafka import Consumer, TopicPartition
-from disk_rig import main, say
+from script import main, say
 
 CONTROL, loss_rig.CONTROL = "--control" in sys.argv, False
 
@@ -72,4 +72,4 @@ def case(folder):
     return [f"the consumer skipped {len(skipped)}"] * bool(skipped)
 
 
-main(case)
+main(case, seconds=285)

@@ -3,8 +3,8 @@
 It must be told nothing until the operator has decided, and the earlier commit after `accept-loss`.
 """
 from confluent_kafka import Consumer, TopicPartition
-from disk_rig import main
 from loss_rig import Cluster, attempt
+from script import main
 
 
 def case(folder):
@@ -24,4 +24,4 @@ def case(folder):
     return faults + [f"it was told {late} afterwards"] * (late != 10)
 
 
-main(case)
+main(case, seconds=285)

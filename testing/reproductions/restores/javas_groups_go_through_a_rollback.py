@@ -18,8 +18,8 @@ import time
 from pathlib import Path
 
 from confluent_kafka import Producer
-from disk_rig import children, main, say, wait_until
 from loss_rig import Cluster, LosingLane
+from script import children, main, say, wait_until
 
 JAVA = ["java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", "{0}/java:{0}/java/lib/*".format(os.environ["KAFKA_CLIENTS"])]
 PARTITIONS = 12
@@ -94,9 +94,9 @@ def case(folder):
     cluster = rig.cluster if rig else Cluster(folder, "cluster", {"east": 3}, OFTEN).found(has_bucket=True)
     cluster.connect().create_topic("orders", PARTITIONS, "forever")
     members, streams = start_members(cluster), start_streams(cluster)
-    assert wait_until(lambda: all(sum(it[0] == "committed" for it in one.lines[:]) >= PARTITIONS for one in members), 90)
+    assert wait_until(lambda: all(sum(it[0] == "committed" for it in one.lines[:]) >= PARTITIONS for one in members), 90, every=0.2)
     end_load = start_load(cluster)
-    assert wait_until(lambda: len(dict(streams.lines[:])) == 10, 90)
+    assert wait_until(lambda: len(dict(streams.lines[:])) == 10, 90, every=0.2)
     time.sleep(3)
     had = [set() for _ in members]
     if rig:
@@ -123,7 +123,7 @@ def case(folder):
 
     stored = [json.loads(line)["data"] for line in cluster.must("read", "--topic", "orders", "--json").splitlines()]
     due, counts = set(stored), collections.Counter(it[-1] for it in stored)
-    wait_until(lambda: all(due <= earlier | it.values() for it, earlier in zip(members, had, strict=True)), 30)
+    wait_until(lambda: all(due <= earlier | it.values() for it, earlier in zip(members, had, strict=True)), 30, every=0.2)
     missed = {it.name: len(due - earlier - it.values()) for it, earlier in zip(members, had, strict=True)}
     say(len(stored), "records, of which the groups missed", missed)
     faults = [f"{name} missed {count} records" for name, count in missed.items() if count]
@@ -134,7 +134,7 @@ def case(folder):
         streams = start_streams(cluster)
     before, least = len(streams.lines), counts if is_restore or "epoch" in sys.argv else collections.Counter()
     cluster.produce("orders", [f"last{n}" for n in range(10)])
-    is_right = wait_until(lambda: all(dict(streams.lines[before:]).get(key, 0) > least[key] for key in counts), 60)
+    is_right = wait_until(lambda: all(dict(streams.lines[before:]).get(key, 0) > least[key] for key in counts), 60, every=0.2)
     say("Streams counted", sum(dict(streams.lines[before:]).values()), "of", len(stored) + 10)
     return faults + ["Streams has stalled, or counted too few"] * (streams.has_failed() or not is_right)
 

@@ -1,5 +1,4 @@
 """Adds Kafka's clients, overrules and accepted losses to `disk_rig`."""
-import json
 import os
 import re
 import shutil
@@ -7,9 +6,9 @@ import signal
 import sys
 import time
 
-import disk_rig
 from confluent_kafka import Consumer, Producer, TopicPartition
-from disk_rig import say
+from disk_rig import DiskCluster
+from script import say
 
 CONTROL = "--control" in sys.argv or "control" in sys.argv
 
@@ -24,22 +23,7 @@ def attempt(label, call):
     return result
 
 
-class Cluster(disk_rig.Cluster):
-    def status(self):
-        return json.loads(self.run("status", "--json").stdout)
-
-    def kafka(self, region="east", **more):
-        servers = ",".join(f"127.0.0.1:{self.ports[node] + 2000}" for node in self.nodes(region))
-        return {"bootstrap.servers": servers, "security.protocol": "SASL_SSL", "sasl.mechanism": "PLAIN", "sasl.username": "token",
-                "sasl.password": self.token, "ssl.ca.location": str(self.home / "authority.pem"), "log_level": 0,
-                **{name.replace("_", "."): value for name, value in more.items()}}
-
-    def restore(self, *words, **options):
-        new = super().restore(*words, **options)
-        if new:
-            new.__class__ = Cluster
-        return new
-
+class Cluster(DiskCluster):
     def produce(self, topic, values, region="east", partition=0):
         producer, errors = Producer(self.kafka(region, enable_idempotence=True)), []
         for value in values:

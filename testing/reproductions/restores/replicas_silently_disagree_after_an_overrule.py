@@ -3,8 +3,8 @@
 A lane loses 50 deposits. A replica that kept running, one that loads its snapshot, and one that replays the topic must then agree,
 or fail. A bookmark and a context that had seen the deposits must be refused. With `--control` one disk keeps everything.
 """
-from disk_rig import main
 from loss_rig import LosingLane, attempt
+from script import main
 
 
 def apply(state, entry):
@@ -45,4 +45,4 @@ def case(folder):
     return faults + [f"a checked withdrawal left {balance}"] * (balance < 0)
 
 
-main(case)
+main(case, seconds=285)

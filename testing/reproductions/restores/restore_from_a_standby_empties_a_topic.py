@@ -6,20 +6,21 @@ lost 12 s later. The restored point is before the copy and the deletion, so eith
 """
 import time
 
-from disk_rig import CONTROL, Cluster, main, say, wait_until
+from disk_rig import DiskCluster
+from script import CONTROL, main, say, wait_until
 
 COUNT = 100
 
 
 def case(folder):
 
-    old = Cluster(folder, "old", {"east": 3, "far": 3}).found(has_bucket=True)
+    old = DiskCluster(folder, "old", {"east": 3, "far": 3}).found(has_bucket=True)
     client = old.connect("east")
     session, orders = client.session(), client.create_topic("orders", 4, "forever")
     for number in range(COUNT):
         session.append(orders.shard(number % 4), f"order {number}")
     time.sleep(1)
-    assert wait_until(old.is_backed_up, 150), "the buckets never had everything"
+    assert wait_until(old.is_backed_up, 150, every=0.2), "the buckets never had everything"
     say("status is healthy, and both buckets have everything")
 
     copy = client.create_topic("orders-v2", 4, "forever")
@@ -43,4 +44,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

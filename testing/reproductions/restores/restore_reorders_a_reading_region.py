@@ -7,7 +7,8 @@ With `control`, central appends one unrelated entry before the backup.
 """
 import time
 
-from disk_rig import CONTROL, Cluster, main, say, wait_until
+from disk_rig import DiskCluster
+from script import CONTROL, main, say, wait_until
 
 COUNT = 20
 
@@ -33,9 +34,9 @@ def replay(cluster, region):
 
 
 def case(folder):
-    old = Cluster(folder, "old", {"east": 3, "central": 3, "far": 3}).with_relays().found(has_bucket=True)
+    old = DiskCluster(folder, "old", {"east": 3, "central": 3, "far": 3}).with_relays().found(has_bucket=True)
     shard = old.connect("east").create_topic("orders", 1).shard(0)
-    assert wait_until(lambda: all(old.run("read", "--region", it, "--topic", "orders").returncode == 0 for it in old.regions), 20)
+    assert wait_until(lambda: all(old.run("read", "--region", it, "--topic", "orders").returncode == 0 for it in old.regions), 20, every=0.2)
     sessions = {region: old.connect(region).session() for region in old.regions}
     time.sleep(1)
     old.split("far", "east")
@@ -48,12 +49,12 @@ def case(folder):
     for pair in [("east", "far"), ("east", "central"), ("far", "central")]:
         time.sleep(3)
         old.heal(*pair)
-    assert wait_until(lambda: all(len(replay(old, it)) == 2 * COUNT for it in old.regions), 30), "the split did not heal"
+    assert wait_until(lambda: all(len(replay(old, it)) == 2 * COUNT for it in old.regions), 30, every=0.2), "the split did not heal"
     before = {region: replay(old, region) for region in old.regions}
     if CONTROL:
         sessions["central"].append(0, "unrelated")
     time.sleep(2)
-    assert wait_until(old.is_backed_up, 150), "the buckets never had everything"
+    assert wait_until(old.is_backed_up, 150, every=0.2), "the buckets never had everything"
     say("status is healthy, and every bucket has everything")
     old.kill()
 
@@ -73,4 +74,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

@@ -7,11 +7,12 @@ With `control`, the worker stops, and the bucket catches up, before the cluster 
 import itertools
 import time
 
-from disk_rig import CONTROL, Cluster, main, say, wait_until
+from disk_rig import DiskCluster
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    old = Cluster(folder, "old", {"east": 3}).found(has_bucket=True)
+    old = DiskCluster(folder, "old", {"east": 3}).found(has_bucket=True)
     client = old.connect()
     session, jobs, results = client.session(), client.create_topic("jobs", 1, "forever"), client.create_topic("results", 1, "forever")
     deadline = time.monotonic() + 60
@@ -23,7 +24,7 @@ def case(folder):
         session.append(results, str(number))
         time.sleep(0.02)
     if CONTROL:
-        assert wait_until(old.is_backed_up, 120), "the bucket never had everything"
+        assert wait_until(old.is_backed_up, 120, every=0.2), "the bucket never had everything"
     old.kill()
 
     new = old.restore("new")
@@ -39,4 +40,4 @@ def case(folder):
     return [f"{len(back)} jobs ({back[0]} to {back[-1]}) are back, though results that follow their trims are restored"] if back else []
 
 
-main(case)
+main(case, seconds=285)

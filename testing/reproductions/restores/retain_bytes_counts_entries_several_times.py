@@ -6,7 +6,8 @@ have one shard and an idempotency key, and in the second three shards. With `con
 import random
 import time
 
-from disk_rig import CONTROL, Cluster, main, say
+from disk_rig import DiskCluster
+from script import CONTROL, main, say
 
 RETAINED = 16 << 20
 
@@ -14,7 +15,7 @@ RETAINED = 16 << 20
 def case(folder):
     faults = []
     for kind in ("keyed", "atomic"):
-        cluster = Cluster(folder, kind, {"east": 3}).found("--retain-bytes", RETAINED, lanes=16)
+        cluster = DiskCluster(folder, kind, {"east": 3}).found("--retain-bytes", RETAINED, lanes=16)
         client = cluster.connect()
         session = client.session()
         for number in range(2000):
@@ -31,4 +32,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

@@ -5,8 +5,8 @@ appends 21, and restarts. Other names make atomic appends, which another lane ma
 `was_committed` must give the truth or an error. With `--control` one disk keeps everything.
 """
 import sennit
-from disk_rig import main, say
 from loss_rig import LosingLane, attempt
+from script import main, say
 
 
 def case(folder):
@@ -33,4 +33,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=285)

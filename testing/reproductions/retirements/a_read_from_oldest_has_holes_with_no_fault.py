@@ -5,12 +5,12 @@ Two healthy regions write one shard, and keep entries for 3 s. There is no fault
 import time
 
 import sennit
-
-from rig import CONTROL, Cluster, background, main, say
+from deployment_rig import Deployment
+from script import CONTROL, background, main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 1}, ("--lanes", 4, "--shards", 16, "--retain-age", "3s")).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 1}, ("--lanes", 4, "--shards", 16, "--retain-age", "3s")).deploy()
     east = cluster.connect("east")
     topic = east.create_topic("orders", 1)
     time.sleep(1)

@@ -10,13 +10,13 @@ import sys
 import time
 
 import sennit
-
-from rig import CONTROL, Cluster, background, main, say
+from deployment_rig import Deployment
+from script import CONTROL, background, main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "central": 1, "far": 1}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
-    text, file = cluster.file.read_text(), cluster.prod / "operator.toml"
+    cluster = Deployment(folder, {"east": 3, "central": 1, "far": 1}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
+    text, file = cluster.file.read_text(), cluster.home / "operator.toml"
     for node in "central-1", "far-1":
         text = text.replace(f":{cluster.ports[node]}", f":{cluster.ports[node] + 50}")
     file.write_text(text)

@@ -6,12 +6,12 @@ new topic settles there, no new writer's name is confirmed, and no deleted name 
 import time
 
 import sennit
-
-from rig import CONTROL, Cluster, main
+from deployment_rig import Deployment
+from script import CONTROL, main
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1, "central": 1, "west": 1, "far": 1}, relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 1, "central": 1, "west": 1, "far": 1}, relayed=True).deploy()
     cluster.cut(("east", "west"))
     time.sleep(2)
     if not CONTROL:

@@ -7,11 +7,12 @@ import glob
 import os
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 1}, relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 1}, relayed=True).deploy()
     east = cluster.nodes("east")
     cluster.stop(*east)
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]

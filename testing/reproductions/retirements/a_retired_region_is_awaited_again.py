@@ -10,8 +10,8 @@ import sys
 import time
 
 import sennit
-
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def part_roles(cluster):
@@ -28,7 +28,7 @@ def part_roles(cluster):
 def case(folder):
     is_upgrade = "controller" not in sys.argv
     program = os.environ["RELEASE_0_5"] if is_upgrade else None
-    cluster = Cluster(folder, {"east": 3, "central": 1, "far": 1}, relayed=True, program=program).deploy()
+    cluster = Deployment(folder, {"east": 3, "central": 1, "far": 1}, relayed=True, program=program).deploy()
     if not is_upgrade:
         cluster.cut(*[(part_roles(cluster), "central")] * (not CONTROL))
     cluster.must("admin", "retire", "far", "--yes")

@@ -8,13 +8,14 @@ import re
 import sys
 import time
 
-from rig import CONTROL, Cluster, main
+from deployment_rig import Deployment
+from script import CONTROL, main
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}).deploy()
+    cluster = Deployment(folder, {"east": 3, "central": 3, "far": 3}).deploy()
     top, east, central, far = re.split(r"(?m)^(?=\[\[regions\]\])", cluster.file.read_text())
-    file = cluster.prod / "operator.toml"
+    file = cluster.home / "operator.toml"
     file.write_text("\n".join([top, east, central, far] if CONTROL else [top, east, far, central]))
     is_gentle = "gentle" in sys.argv
     if not is_gentle:

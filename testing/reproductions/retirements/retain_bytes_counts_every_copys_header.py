@@ -8,14 +8,15 @@ import os
 import sys
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 RETAINED, SIZE, BATCH = 4 << 20, 100, 200
 
 
 def case(folder):
     flags = ("--lanes", 4, "--shards", 16, "--retain-bytes", RETAINED)
-    cluster = Cluster(folder, {"east": 3}, flags=flags, config='[storage]\nsegment_bytes = "256KiB"\n').deploy()
+    cluster = Deployment(folder, {"east": 3}, flags=flags, config='[storage]\nsegment_bytes = "256KiB"\n').deploy()
     width, share = (3, 0.8) if "three" in sys.argv else (16, 0.4)
     session, shards = cluster.connect("east").session(), list(range(1 if CONTROL else width))
     batches = int(share * RETAINED / SIZE / BATCH)

@@ -10,13 +10,14 @@ import sys
 import threading
 import time
 
-from backup_rig import Cluster, main, say
+from backup_rig import BackupCluster
+from script import main, say
 
 
 def case(folder):
     rng, seconds, regions = random.Random(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
     has_kills = "kills" in sys.argv
-    old = Cluster(folder, "old", dict.fromkeys(regions, 3 if has_kills else 1), f'[tuning]\nupload_after = "{sys.argv[4]}"\n').found()
+    old = BackupCluster(folder, "old", dict.fromkeys(regions, 3 if has_kills else 1), f'[tuning]\nupload_after = "{sys.argv[4]}"\n').found()
     client = old.connect()
     session, states, ops, state, stop, errors = client.session(), [{}], [None], {}, threading.Event(), []
 

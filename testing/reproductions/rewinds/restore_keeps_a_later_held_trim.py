@@ -7,20 +7,21 @@ The restored cluster must have the summary or the 100 entries. `control` trims t
 """
 import time
 
-from backup_rig import CONTROL, Cluster, main, say, wait_until
+from backup_rig import BackupCluster
+from script import CONTROL, main, say, wait_until
 
 CONFIG = '[tuning]\nupload_after = "12s"\n'
 
 
 def case(folder):
-    old, bookmark = Cluster(folder, "old", {"east": 1, "far": 1}, CONFIG).found(), folder / "bookmark"
+    old, bookmark = BackupCluster(folder, "old", {"east": 1, "far": 1}, CONFIG).found(), folder / "bookmark"
     old.must("topic", "create", "orders", "--shards", 1, "--retain", "forever")
-    assert wait_until(lambda: "orders" in old.must("topic", "list", "--region", "far"), 20)
+    assert wait_until(lambda: "orders" in old.must("topic", "list", "--region", "far"), 20, every=0.2)
     old.kill("far-1")
     old.must("append", "--topic", "orders", "of east")
     old.kill("east-1")
     old.start("far-1")
-    assert wait_until(lambda: old.run("topic", "list", "--region", "far").returncode == 0, 30)
+    assert wait_until(lambda: old.run("topic", "list", "--region", "far").returncode == 0, 30, every=0.2)
     old.must("append", "--topic", "orders", "--region", "far", "first")
     old.must("read", "--topic", "orders", "--region", "far", "--bookmark", folder / "first")
     old.must("append", "--topic", "orders", "--region", "far", input="".join(f"entry-{n}\n" for n in range(100)))
@@ -30,13 +31,13 @@ def case(folder):
     def count(cluster, region="east"):
         return cluster.run("read", "--topic", "orders", "--from", "oldest", "--region", region).stdout.count("entry-")
 
-    assert wait_until(lambda: count(old) == 100, 30)
+    assert wait_until(lambda: count(old) == 100, 30, every=0.2)
     old.must("trim", "--topic", "orders", "--before", folder / "first", "--region", "east")
     assert count(old) == 100
     time.sleep(1)
     old.must("append", "--shard", 0, "tick")
     time.sleep(1)
-    assert wait_until(lambda: "has everything" in old.run("status").stdout.split("\nfar:")[0], 120)
+    assert wait_until(lambda: "has everything" in old.run("status").stdout.split("\nfar:")[0], 120, every=0.2)
     say("east has just uploaded everything")
     time.sleep(1.5)
     if CONTROL:

@@ -7,15 +7,16 @@ With `delete`, the `forever` topic is first copied and deleted, and the restore 
 import sys
 import time
 
-from backup_rig import CONTROL, Cluster, main, say, wait_until
+from backup_rig import BackupCluster
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    old = Cluster(folder, "old", {"east": 3}, config="").found("--retain-age", "7d" if CONTROL else "5s")
+    old = BackupCluster(folder, "old", {"east": 3}, config="").found("--retain-age", "7d" if CONTROL else "5s")
     lines = "".join(f"entry-{n}\n" for n in range(100))
     old.must("topic", "create", "ledger", "--shards", 4, "--retain", "forever")
     old.must("append", "--topic", "ledger", input=lines)
-    assert wait_until(lambda: "has everything" in old.run("status").stdout, 100)
+    assert wait_until(lambda: "has everything" in old.run("status").stdout, 100, every=0.2)
     say("the bucket has everything")
     if "delete" in sys.argv:
         old.must("topic", "create", "ledger-v2", "--shards", 4, "--retain", "forever")

@@ -7,12 +7,13 @@ import os
 import time
 
 import sennit
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     flags = ("--lanes", 2, "--shards", 16, "--retain-age", "20s")
-    cluster = Cluster(folder, {"east": 3}, flags, program=os.environ["RELEASE_0_5"]).deploy()
+    cluster = Deployment(folder, {"east": 3}, flags, program=os.environ["RELEASE_0_5"]).deploy()
     cluster.must("topic", "create", "orders", "--shards", 1)
     cluster.must("append", "--topic", "orders", "first")
     cluster.must("read", "--topic", "orders", "--group", "billing")

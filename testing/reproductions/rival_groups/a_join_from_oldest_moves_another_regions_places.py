@@ -1,11 +1,12 @@
 """A join from `oldest`, in a region where a group's log and entries have expired, must not move another region's places."""
 import time
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16)).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16)).deploy()
     cluster.must("admin", "set", "--region", "east", "--retain-age", "12s", "--yes")
     east, far = cluster.connect("east"), cluster.connect("far")
     orders = far.create_topic("orders", 1)

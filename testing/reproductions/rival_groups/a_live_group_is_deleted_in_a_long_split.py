@@ -5,12 +5,14 @@ expired. The operator deletes it there. With `control`, the retention is an hour
 """
 import time
 
-from rig import CONTROL, Biller, Cluster, background, main, say, wait_until
+from billing import Biller
+from deployment_rig import Deployment
+from script import CONTROL, background, main, say, wait_until
 
 
 def case(folder):
     flags = ["--lanes", 2, "--shards", 16, "--retain-age", "1h" if CONTROL else "15s"]
-    cluster = Cluster(folder, {"east": 3, "far": 3}, flags, relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, flags, relayed=True).deploy()
     east, far = cluster.connect("east"), cluster.connect("far")
     orders = east.create_topic("orders", 2)
     east.create_topic("invoices", 1, "forever")

@@ -8,13 +8,14 @@ With --control there is no move.
 import sys
 import time
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 IS_SPLIT = "split" in sys.argv
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
     read = ("read", "--topic", "orders", "--group", "cache", "--region")
     if not IS_SPLIT:
         cluster.must("admin", "set", "--region", "east", "--retain-age", "12s", "--yes")

@@ -6,11 +6,12 @@ A trim behind a snapshot of `ledger` must still work. With --control the refused
 import sys
 import time
 
-from rig import Cluster, main
+from deployment_rig import Deployment
+from script import main
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16, "--retain-age", "11s")).deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16, "--retain-age", "11s")).deploy()
     bookmark = ("--bookmark", folder / "bookmark")
     for topic in "orders", "ledger":
         cluster.must("topic", "create", topic, "--shards", 1)

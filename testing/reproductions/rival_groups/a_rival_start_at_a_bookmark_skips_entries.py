@@ -5,7 +5,8 @@ In a split, east creates the group with the default start, and commits 5 of 40 o
 """
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def take(client, count, **options):
@@ -21,7 +22,7 @@ def take(client, count, **options):
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
     east, far = cluster.connect("east"), cluster.connect("far")
     orders = east.create_topic("orders", 1)
     stamps = [east.session().append(orders, str(it)) for it in range(40)]

@@ -7,12 +7,13 @@ member meanwhile.
 import os
 import time
 
-from rig import CONTROL, Cluster, main
+from deployment_rig import Deployment
+from script import CONTROL, main
 
 
 def case(folder):
     regions = {"east": 3, "central": 3, "far": 3}
-    cluster = Cluster(folder, regions, ("--lanes", 2, "--shards", 16), program=os.environ["RELEASE_0_5"]).deploy()
+    cluster = Deployment(folder, regions, ("--lanes", 2, "--shards", 16), program=os.environ["RELEASE_0_5"]).deploy()
     programs = dict.fromkeys(regions, cluster.program)
 
     def run(region, *words):

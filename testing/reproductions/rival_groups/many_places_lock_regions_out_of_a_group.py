@@ -8,13 +8,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import sennit
-from rig import Cluster, main
+from deployment_rig import Deployment
+from script import main
 
 REGIONS = ("east", "central", "far")
 
 
 def case(folder):
-    cluster = Cluster(folder, dict.fromkeys(REGIONS, 1), ("--lanes", 2, "--shards", 16)).deploy()
+    cluster = Deployment(folder, dict.fromkeys(REGIONS, 1), ("--lanes", 2, "--shards", 16)).deploy()
     east, _, far = clients = [cluster.connect(region) for region in REGIONS]
     shards = [shard for name in ("jobs", "mail") for shard in east.create_topic(name, 1024).shards]
     time.sleep(1.5)

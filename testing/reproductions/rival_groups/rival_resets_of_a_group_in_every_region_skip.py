@@ -5,7 +5,8 @@ must go back too. With `control`, far does not reset it.
 """
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def take(client, count, **options):
@@ -21,7 +22,7 @@ def take(client, count, **options):
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), relayed=True).deploy()
     east, far = cluster.connect("east"), cluster.connect("far")
     orders = east.create_topic("orders", 1)
     for order in range(40):

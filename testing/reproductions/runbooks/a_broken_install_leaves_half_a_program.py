@@ -8,7 +8,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 SOURCE = Path(__file__).resolve().parents[3]
 SSH = """#!/usr/bin/env bash
@@ -21,7 +22,7 @@ exec bash "$MACHINE" "$@"
 
 
 def case(folder):
-    cluster, tools = Cluster(folder, {"east": 3}), folder / "tools"
+    cluster, tools = Deployment(folder, {"east": 3}), folder / "tools"
     tools.mkdir()
     shutil.copy(cluster.program, tools / "sennit")
     (tools / "ssh").write_text(SSH)

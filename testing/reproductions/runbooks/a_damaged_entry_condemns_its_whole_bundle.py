@@ -13,14 +13,15 @@ import re
 import sys
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     import sennit
 
     regions = {"east": 3} if CONTROL else {"east": 3, "far": 3}
-    cluster, is_same = Cluster(folder, regions).deploy(), "same" in sys.argv
+    cluster, is_same = Deployment(folder, regions).deploy(), "same" in sys.argv
     east, far = cluster.nodes("east"), cluster.nodes("far")
     cluster.kill(*far)
     time.sleep(4)

@@ -7,11 +7,13 @@ With `control`, far is retired only when east has caught up.
 import os
 import time
 
-from rig import CONTROL, Biller, Cluster, invoiced_twice, main, say, wait_until
+from billing import Biller, invoiced_twice
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}, relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "central": 3, "far": 3}, relayed=True).deploy()
     central = cluster.connect("central")
     orders, session = central.create_topic("orders", 4), central.session()
     invoices = central.create_topic("invoices", 1)  # noqa: F841

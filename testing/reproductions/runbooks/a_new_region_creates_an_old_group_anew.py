@@ -7,11 +7,13 @@ With `control`, that member starts only when south has copied everything.
 import os
 import time
 
-from rig import CONTROL, Biller, Cluster, invoiced_twice, main, say, wait_until
+from billing import Biller, invoiced_twice
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}, relayed=True, spare=["south-1", "south-2", "south-3"]).deploy()
+    cluster = Deployment(folder, {"east": 3}, relayed=True, spare=["south-1", "south-2", "south-3"]).deploy()
     client = cluster.connect("east")
     orders, session = client.create_topic("orders", 4), client.session()
     client.create_topic("invoices", 1)

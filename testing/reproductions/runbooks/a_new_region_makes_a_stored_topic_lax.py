@@ -7,13 +7,14 @@ With `control`, the service starts only when south lists the topic.
 import os
 import time
 
-from rig import CONTROL, Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, background, main, say, wait_until
 
 
 def case(folder):
     import sennit
 
-    cluster = Cluster(folder, {"east": 3}, program=os.environ["SENNIT_OLD"]).deploy()
+    cluster = Deployment(folder, {"east": 3}, program=os.environ["SENNIT_OLD"]).deploy()
     cluster.must("topic", "create", "orders", "--shards", 8)
     cluster.must("append", "--topic", "orders", "--key", "k1", "from 0.4.0")
     cluster.stop(*cluster.nodes())

@@ -6,14 +6,15 @@ It must get the truth or an error. No node or link fails. With `control`, east h
 """
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     import sennit
 
     flags = ["--lanes", 4, "--shards", 16] + ([] if CONTROL else ["--retain-age", "5s"])
-    cluster = Cluster(folder, {"east": 3}, flags).deploy()
+    cluster = Deployment(folder, {"east": 3}, flags).deploy()
     east = cluster.connect("east")
     east.writer("billing")
     for _ in range(120):

@@ -8,12 +8,13 @@ import json
 import os
 import time
 
-from rig import CONTROL, Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
 
-    cluster = Cluster(folder, {"east": 3}, relayed=True, spare=["south-1", "south-2", "south-3"]).deploy()
+    cluster = Deployment(folder, {"east": 3}, relayed=True, spare=["south-1", "south-2", "south-3"]).deploy()
     cluster.must("topic", "create", "orders", "--shards", 4)
     session = cluster.connect("east").session()
     for number in range(200):

@@ -8,7 +8,8 @@ With `control` no restart is missed."""
 import sys
 import time
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 CONTROL = "control" in sys.argv
 
@@ -20,7 +21,7 @@ def is_silent(cluster):
 
 
 def case(folder):
-    cluster, faults = Cluster(folder, {"east": 3, "far": 3}, relayed=True).deploy(), []
+    cluster, faults = Deployment(folder, {"east": 3, "far": 3}, relayed=True).deploy(), []
     east, far = cluster.nodes("east"), cluster.nodes("far")
     cluster.must("certificate", "new-authority")
     cluster.install(*east, *far)

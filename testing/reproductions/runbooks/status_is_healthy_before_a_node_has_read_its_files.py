@@ -4,13 +4,14 @@ With `control` it follows two seconds later."""
 import sys
 import time
 
-from rig import Cluster, main
+from deployment_rig import Deployment
+from script import main
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}).deploy()
+    cluster = Deployment(folder, {"east": 3}).deploy()
     cluster.must("certificate", "renew", "east-3")
-    (cluster.prod / "east-3/node.pem").write_text((cluster.prod / "east-2/node.pem").read_text())
+    (cluster.home / "east-3/node.pem").write_text((cluster.home / "east-2/node.pem").read_text())
     cluster.install(*cluster.nodes())
     time.sleep(2 if "control" in sys.argv else 0.3)
     was_healthy = cluster.status("--wait", 3)["healthy"]

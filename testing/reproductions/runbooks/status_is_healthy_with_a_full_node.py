@@ -4,11 +4,12 @@ With `control` its disk has room."""
 import sys
 import time
 
-from rig import Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import main, say, wait_until
 
 
 def case(folder):
-    cluster, faults = Cluster(folder, {"east": 4}).deploy(), []
+    cluster, faults = Deployment(folder, {"east": 4}).deploy(), []
     cluster.must("append", "--shard", 0, "x")
     if "control" not in sys.argv:
         cluster.config = '[storage]\nreserve_bytes = "1000TiB"\n'

@@ -2,13 +2,14 @@
 import sys
 import time
 
-from rig import Cluster, main, say
+from deployment_rig import Deployment
+from script import main, say
 
 CONTROL = "control" in sys.argv
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}).deploy()
     east, far = cluster.nodes("east"), cluster.nodes("far")
     cluster.kill(*far)
     cluster.must("admin", "retire", "far", "--accept-loss", "--yes")

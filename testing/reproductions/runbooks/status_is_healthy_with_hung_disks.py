@@ -6,7 +6,8 @@ import subprocess
 import sys
 import time
 
-from rig import Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import main, say, wait_until
 
 HANG = """
 #include <stdlib.h>
@@ -21,7 +22,7 @@ int fdatasync(int file) { hang(); return syscall(SYS_fdatasync, file); }
 def case(folder):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "hang.so"], input=HANG, text=True, check=True)
     os.environ.update(LD_PRELOAD=str(folder / "hang.so"), HANG=str(folder / "hang"))
-    cluster = Cluster(folder, {"east": 3}, config='[storage]\ncompact_after = "5s"\n').deploy()
+    cluster = Deployment(folder, {"east": 3}, config='[storage]\ncompact_after = "5s"\n').deploy()
     cluster.must("append", "--shard", 0, input="x\n" * 1000)
     time.sleep(2)  # The next write is the node's own, as it rolls a segment.
     if "control" not in sys.argv:

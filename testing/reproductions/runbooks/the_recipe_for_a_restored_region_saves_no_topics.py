@@ -7,14 +7,16 @@ import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
-from rig import CONTROL, Cluster, Path, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
     page = Path(os.environ.get("OPERATIONS", "docs/OPERATIONS.md")).read_text()
     recipe = page.split("## A restored region")[1].split("```sh\n")[1].split("for node in")[0]
-    cluster = Cluster(folder, {"east": 3, "south": 3}, ["--lanes", 4], relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "south": 3}, ["--lanes", 4], relayed=True).deploy()
     cluster.must("topic", "create", "orders", "--shards", 4, "--region", "south")
     time.sleep(2)
     south = cluster.nodes("south")

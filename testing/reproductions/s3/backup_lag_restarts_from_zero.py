@@ -5,7 +5,9 @@ The bucket refuses writes, and the nodes are restarted in turn. `control` restar
 import json
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, main, say, wait_until
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -15,8 +17,8 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 def case(folder):
     s3 = S3()
-    old = Cluster(folder, "old", {"east": 3}, '[tuning]\nupload_after = "10s"\n').found(s3.url("old"))
-    assert wait_until(old.is_backed_up, 60)
+    old = S3Cluster(folder, "old", {"east": 3}, '[tuning]\nupload_after = "10s"\n').found(s3.url("old"))
+    assert wait_until(old.is_backed_up, 60, every=0.3)
     s3.hook = lambda it: it.kind == "PUT" and it.fail(403, "AccessDenied")
     old.must("append", "--shard", "0-3", "entry")
     since = time.monotonic()
@@ -33,4 +35,4 @@ def case(folder):
     return [words] * (said < true / 2)
 
 
-main(case)
+main(case, seconds=400)

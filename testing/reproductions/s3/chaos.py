@@ -12,7 +12,9 @@ import sys
 import threading
 import time
 
-from s3_rig import ENV, S3, Cluster, began, is_object, main, say, wait_until
+from s3_mock import S3, is_object
+from s3_rig import ENV, S3Cluster
+from script import began, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -61,7 +63,7 @@ def case(folder):
         return it.fail(*{"403": (403, "ExpiredToken"), "404": (404, "NoSuchKey")}.get(fault, (503, "SlowDown")))
 
     config = '[tuning]\nupload_after = "1s"\n[storage]\ncache_bytes = "512KiB"\nlocal_bytes = "2MiB"\ncompact_after = "2s"\n'
-    old = Cluster(folder, "old", regions, config).found(s3.url("old-{region}"), lanes=3)
+    old = S3Cluster(folder, "old", regions, config).found(s3.url("old-{region}"), lanes=3)
     s3.hook = hook
     sent, acked, causes, reads, copies, counts, trims = {}, {}, {}, [], [], collections.Counter(), []
 
@@ -147,7 +149,7 @@ def case(folder):
     stop.set()
     for thread in threads:
         thread.join()
-    faults = [] if wait_until(old.is_backed_up, 100) else ["it never healed: " + old.run("status").stdout]
+    faults = [] if wait_until(old.is_backed_up, 100, every=0.3) else ["it never healed: " + old.run("status").stdout]
     copies = [*random.sample(copies[3:], 3), (time.monotonic(), s3.objects.copy())]
 
     times = {}  # An atomic entry has one for each lane.
@@ -198,7 +200,7 @@ def case(folder):
     for n, (whole_at, objects) in enumerate(copies):
         s3.objects = objects
         mode.update(rate=0.02, faults=["lost", "cut", "503"], kinds=every, who="dummy")
-        new = Cluster(folder, f"new{n}", regions, config)
+        new = S3Cluster(folder, f"new{n}", regions, config)
         if all(new.restore_from(s3.url("old-east"), s3.url("new-{region}")).returncode for _ in range(4)):
             faults.append("a restore failed")
             continue

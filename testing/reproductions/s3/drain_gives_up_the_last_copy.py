@@ -10,7 +10,10 @@ import subprocess
 import sys
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, main, ports, say, wait_until
+from node_rig import next_port
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -20,7 +23,7 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 def case(folder):
     s3, tuning = S3(), '[tuning]\nupload_after = "1s"\n[storage]\ncompact_after = "1s"\ncache_bytes = "256KiB"\n'
-    old = Cluster(folder, "old", {"east": 3}, tuning).found(s3.url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}, tuning).found(s3.url("old"))
     old.config = 'local_bytes = "2MiB"\n'
     for node in ("east-2", "east-3"):
         old.kill(node)
@@ -28,15 +31,15 @@ def case(folder):
         old.must("status", "--wait", 60)
     for part in range(10):
         old.must("append", "--shard", 0, input="".join(f"entry-{part}-{n} {os.urandom(10_000).hex()}\n" for n in range(50)))
-        assert wait_until(old.is_backed_up, 60)
-    old.ports["east-4"], old.config = next(ports), tuning + old.config
+        assert wait_until(old.is_backed_up, 60, every=0.3)
+    old.ports["east-4"], old.config = next_port(), tuning + old.config
     old.must("add-node", "east", f"127.0.0.1:{old.ports['east-4']}")
     old.start("east-4")
     old.must("status", "--wait", 60)
     old.must("admin", "drain", "east-2")
     old.must("admin", "enlist", "east-2")
     time.sleep(8)
-    assert wait_until(old.is_backed_up, 60)
+    assert wait_until(old.is_backed_up, 60, every=0.3)
     is_unnoticed = "unnoticed" in sys.argv and not CONTROL
     is_emptied = "objects" not in sys.argv and not is_unnoticed
     if is_emptied:
@@ -46,7 +49,7 @@ def case(folder):
         for key in sorted(it for it in list(s3.objects) if "/0/0/" in it)[:4]:
             del s3.objects[key]
     words = "has everything" if is_unnoticed else "identity" if is_emptied else "has lost"
-    assert wait_until(lambda: words in old.run("status").stdout, 90)
+    assert wait_until(lambda: words in old.run("status").stdout, 90, every=0.3)
     count = lambda: old.run("read", "--shard", 0, "--timeout", "10s").stdout.count("entry-")  # noqa: E731
     assert count() == 500
     say(f"status has the words {words!r}, and all 500 entries can be read")
@@ -55,12 +58,12 @@ def case(folder):
         s3.hook = lambda _: False
         if is_emptied:
             old.show("admin", "mark-bucket", "--region", "east", "--yes")
-        wait_until(old.is_backed_up, 30)
+        wait_until(old.is_backed_up, 30, every=0.3)
 
     if CONTROL:
         repair()
     try:
-        is_drained = old.show("admin", "drain", "east-1", limit=60).returncode == 0
+        is_drained = old.show("admin", "drain", "east-1", timeout=60).returncode == 0
     except subprocess.TimeoutExpired:
         is_drained = False
     assert is_drained or not CONTROL
@@ -74,4 +77,4 @@ def case(folder):
     return [f"after a drain that succeeded, a read gets {left} of 500 entries"] * (left < 500)
 
 
-main(case)
+main(case, seconds=400)

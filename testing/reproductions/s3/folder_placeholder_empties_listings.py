@@ -6,7 +6,9 @@ which is taken for an empty folder. `control` has none of these.
 """
 import sys
 
-from s3_rig import CONTROL, ENV, S3, Cluster, is_object, main, say, wait_until
+from s3_mock import S3, is_object
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -16,7 +18,7 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 def case(folder):
     s3 = S3()
-    old = Cluster(folder, "old", {"east": 3}, '[tuning]\nupload_after = "8s"\n').found(s3.url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}, '[tuning]\nupload_after = "8s"\n').found(s3.url("old"))
     session, bookmarks = old.connect().session(), []
     for part in ("first", "second"):
         for n in range(100):
@@ -27,12 +29,12 @@ def case(folder):
     session.trim(0, bookmarks[0])
     for _ in range(2):
         session.append(1, "tick")
-        assert wait_until(old.is_backed_up, 60)
+        assert wait_until(old.is_backed_up, 60, every=0.3)
     # The region dies once a second trim is in a manifest, and before its epoch is uploaded.
     before = {it for it in list(s3.objects) if "/0/manifests/" in it}
     s3.hook = lambda it: it.kind == "PUT" and is_object(it.key) and it.fail(503, "SlowDown")
     session.trim(0, bookmarks[1])
-    assert wait_until(lambda: not before & set(s3.objects.copy()), 30)
+    assert wait_until(lambda: not before & set(s3.objects.copy()), 30, every=0.3)
     old.kill()
     s3.hook = lambda _: False
     if "unsorted" in sys.argv and not CONTROL:
@@ -41,7 +43,7 @@ def case(folder):
         s3.hook = lambda it: it.kind == "LIST" and "/cutoffs/" in it.key and it.fail(200, "InternalError")
     elif not CONTROL:
         s3.objects.update({it.rpartition("/")[0] + "/": b"" for it in list(s3.objects)})
-    new = Cluster(folder, "new", {"east": 3})
+    new = S3Cluster(folder, "new", {"east": 3})
     new.restore_from(s3.url("old"), s3.url("new")).check_returncode()
     new.start()
     new.must("status", "--wait", 60)
@@ -51,4 +53,4 @@ def case(folder):
     return [f"{text.count('first-')} entries are back, whose trim was inside the restored point"] * ("first-" in text)
 
 
-main(case)
+main(case, seconds=400)

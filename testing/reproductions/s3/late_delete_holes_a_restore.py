@@ -7,7 +7,9 @@ in trouble for a moment: it cuts one object's download short, and answers the DE
 import threading
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, is_object, main, say, wait_until
+from s3_mock import S3, is_object
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -17,10 +19,10 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 def case(folder):
     s3 = S3()
-    old = Cluster(folder, "old", {"east": 3}).found(s3.url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}).found(s3.url("old"))
     for shard in range(4):
         old.must("append", "--shard", shard, input="".join(f"entry-{shard}-{n}\n" for n in range(100)))
-    assert wait_until(old.is_backed_up, 60)
+    assert wait_until(old.is_backed_up, 60, every=0.3)
     old.kill()
     queued = []
 
@@ -35,7 +37,7 @@ def case(folder):
                 threading.Timer(2, s3.objects.pop, [request.key, None]).start()
             return request.fail(504, "GatewayTimeout")
 
-    s3.hook, new = hook, Cluster(folder, "new", {"east": 3})
+    s3.hook, new = hook, S3Cluster(folder, "new", {"east": 3})
     if new.restore_from(s3.url("old"), s3.url("new")).returncode:
         s3.hook = lambda _: False
         new.restore_from(s3.url("old"), s3.url("new")).check_returncode()
@@ -47,4 +49,4 @@ def case(folder):
     return [f"restore succeeded, and its cluster has {sum(counts)} of 400 entries"] * (sum(counts) < 400)
 
 
-main(case)
+main(case, seconds=400)

@@ -7,7 +7,9 @@ import sys
 import threading
 import time
 
-from s3_rig import ENV, S3, Cluster, main, say, wait_until
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -23,7 +25,7 @@ def case(folder):
     s3, is_full, is_retained = S3(), "full" in sys.argv, "retain" in sys.argv
     config = '[tuning]\nupload_after = "1s"\n[storage]\ncache_bytes = "512KiB"\ncompact_after = "2s"\n'
     config += 'max_bytes = "128MiB"\n' if is_full else 'local_bytes = "2MiB"\n'
-    old = Cluster(folder, "old", {"east": 4}, config).found(s3.url("b0"), *["--retain-bytes", "16MiB"] * is_retained)
+    old = S3Cluster(folder, "old", {"east": 4}, config).found(s3.url("b0"), *["--retain-bytes", "16MiB"] * is_retained)
     session, sent, faults, writing = old.connect(timeout=20).session(), [0], [], threading.Event()
 
     def append(size):
@@ -57,7 +59,7 @@ def case(folder):
         old.start()
         time.sleep(10)
         s3.hook = lambda _: False
-        if not wait_until(old.is_backed_up, 120):
+        if not wait_until(old.is_backed_up, 120, every=0.3):
             return ["it never resumed: " + old.run("status").stdout]
         check(old, "after the outage")
     threading.Thread(target=write, daemon=True).start()
@@ -81,13 +83,13 @@ def case(folder):
         copy()
         writing.clear()
         time.sleep(0.5)
-        if not wait_until(old.is_backed_up, 90):
+        if not wait_until(old.is_backed_up, 90, every=0.3):
             return [f"move {n} never ended: " + old.run("status").stdout]
         for key in [it for it in list(s3.objects) if it.startswith(f"b{n}/")]:
             s3.objects.pop(key, None)
         check(old, f"move {n}")
     old.kill()
-    s3.hook, new = lambda _: False, Cluster(folder, "new", {"east": 3})
+    s3.hook, new = lambda _: False, S3Cluster(folder, "new", {"east": 3})
     new.restore_from(s3.url(f"b{n + 1}"), s3.url("new")).check_returncode()
     new.start()
     new.must("status", "--wait", 60)

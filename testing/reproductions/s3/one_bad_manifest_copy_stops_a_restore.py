@@ -7,7 +7,10 @@ import subprocess
 import sys
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, children, main, ports, wait_until
+from node_rig import next_port
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, children, main, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -16,7 +19,7 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 
 def start_minio(folder):
-    port, data = next(ports), folder / "minio"
+    port, data = next_port(), folder / "minio"
     (data / "log").mkdir(parents=True)
     env = {**ENV, "HOME": str(folder), "MINIO_ROOT_USER": "dummy", "MINIO_ROOT_PASSWORD": "dummy-secret"}
     env.update(MINIO_UPDATE="off", MINIO_BROWSER="off", MINIO_CALLHOME_ENABLE="off")
@@ -33,9 +36,9 @@ def flipped(data):
 def case(folder):
     s3, is_minio = S3(), "minio" in sys.argv and not CONTROL
     url = start_minio(folder) if is_minio else s3.url
-    old = Cluster(folder, "old", {"east": 3}, has_own_keys=False).found(url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}, has_own_keys=False).found(url("old"))
     old.must("append", "--shard", 0, input="entry\n" * 100)
-    assert wait_until(old.is_backed_up, 60)
+    assert wait_until(old.is_backed_up, 60, every=0.3)
     old.kill()
     if is_minio:
         file = max((folder / "minio/log/old").glob("*/2/manifests/*.copy/xl.meta"))
@@ -44,9 +47,9 @@ def case(folder):
         key = max(it for it in s3.objects if "/2/manifests/" in it)
         s3.objects[key] = flipped(s3.objects[key])
         s3.hook = lambda it: not CONTROL and (it.kind, it.key) == ("GET", key) and it.answer(*it.carry_out(), cut=0)
-    new = Cluster(folder, "new", {"east": 3})
+    new = S3Cluster(folder, "new", {"east": 3})
     has_failed = all(new.restore_from(url("old"), url("new"), *flags).returncode for flags in ([], ["--accept-loss"]))
     return ["the backup is whole, but for one copy of one manifest, and cannot be restored"] * has_failed
 
 
-main(case)
+main(case, seconds=400)

@@ -6,7 +6,9 @@ The wait is 30 s and a second for each 64 KiB, even if the body was sent at once
 import os
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, main, wait_until
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -16,7 +18,7 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 def case(folder):
     s3, hung = S3(), []
-    old = Cluster(folder, "old", {"east": 3}, '[tuning]\nupload_after = "5s"\n').found(s3.url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}, '[tuning]\nupload_after = "5s"\n').found(s3.url("old"))
 
     def hook(request):
         if hung or len(request.body) < 7 << 20:
@@ -31,15 +33,15 @@ def case(folder):
     while not hung:
         old.must("append", "--shard", 0, input="".join(os.urandom(200_000).hex() + "\n" for _ in range(60)))
         bulk += 60
-        assert wait_until(lambda: hung, 10) or bulk < 300
+        assert wait_until(lambda: hung, 10, every=0.3) or bulk < 300
     for n in range(120):
         old.must("append", "--shard", 1, f"entry-{n}")
         time.sleep(1)
     old.show("status")
     old.kill()
-    done = Cluster(folder, "new", {"east": 3}).restore_from(s3.url("old"), s3.url("new"))
+    done = S3Cluster(folder, "new", {"east": 3}).restore_from(s3.url("old"), s3.url("new"))
     count = max(0, int(done.stdout.split("east: ")[1].split()[0]) - bulk)
     return [f"two minutes after a PUT of {hung[0] >> 20} MiB, the backup has {count} of another lane's 120 entries"] * (count < 60)
 
 
-main(case)
+main(case, seconds=400)

@@ -7,7 +7,9 @@ import os
 import threading
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, main, say, wait_until
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -20,7 +22,7 @@ def case(folder):
 
     s3 = S3()
     config = '[tuning]\nupload_after = "1s"\n[storage]\nlocal_bytes = "4MiB"\ncompact_after = "1s"\n'
-    old = Cluster(folder, "old", {"east": 3}, config).found(s3.url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}, config).found(s3.url("old"))
     client = old.connect(timeout=15)
     orders, got = client.create_topic("orders", 4), {"a plain tail": 0, "a running native group": 0, "a running Kafka group": 0}
     kafka = {"bootstrap.servers": ",".join(f"127.0.0.1:{port + 2000}" for port in old.ports.values()), "log_level": 0,
@@ -75,8 +77,8 @@ def case(folder):
     say({name: got[name] - before[name] for name in got})
     faults += [f"{name} gets nothing" for name in got if got[name] == before[name]]
     s3.hook, before = lambda _: False, dict(got)
-    say("all go on after the repair:", wait_until(lambda: all(got[it] > before[it] for it in got), 60))
+    say("all go on after the repair:", wait_until(lambda: all(got[it] > before[it] for it in got), 60, every=0.3))
     return faults
 
 
-main(case)
+main(case, seconds=400)

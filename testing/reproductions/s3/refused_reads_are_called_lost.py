@@ -8,7 +8,9 @@ import re
 import sys
 import time
 
-from s3_rig import ENV, S3, Cluster, is_object, main, wait_until
+from s3_mock import S3, is_object
+from s3_rig import ENV, S3Cluster
+from script import main, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 ENTRIES = 200
@@ -17,10 +19,10 @@ ENTRIES = 200
 def case(folder):
     s3, is_forbidden, refused, faults = S3(), "forbidden" in sys.argv, [], []
     config = '[tuning]\nupload_after = "1s"\n[storage]\nlocal_bytes = "1MiB"\ncache_bytes = "1MiB"\ncompact_after = "2s"\n'
-    old = Cluster(folder, "old", {"east": 3}, config).found(s3.url("old"))
+    old = S3Cluster(folder, "old", {"east": 3}, config).found(s3.url("old"))
     for _ in range(ENTRIES // 20):
         old.must("append", "--shard", 0, input="".join(os.urandom(100_000).hex() + "\n" for _ in range(20)))
-        assert wait_until(old.is_backed_up, 60)
+        assert wait_until(old.is_backed_up, 60, every=0.3)
     # The nodes evict meanwhile, and forget at the restart what they have read from the bucket.
     time.sleep(10)
     old.kill()
@@ -41,13 +43,13 @@ def case(folder):
     read = old.run("read", "--shard", 0, "--timeout", "20s")
     assert read.returncode != 0 and refused, "nothing was evicted"
     faults += ["a reader was told that entries are damaged"] * ("damaged" in read.stderr)
-    is_called_lost = wait_until(lambda: re.search("has lost|no disk and no region", old.run("status").stdout), 20)
+    is_called_lost = wait_until(lambda: re.search("has lost|no disk and no region", old.run("status").stdout), 20, every=0.3)
     faults += ["status says that the bucket has lost records"] * is_called_lost
     old.show("status")
     accepted = old.show("admin", "accept-loss", "--region", "east", "--yes")
     faults += ["a loss was accepted"] * ("is accepted" in accepted.stdout + accepted.stderr)
     if is_forbidden:
-        done = Cluster(folder, "new", {"east": 3}).restore_from(s3.url("old"), s3.url("new"), "--accept-loss")
+        done = S3Cluster(folder, "new", {"east": 3}).restore_from(s3.url("old"), s3.url("new"), "--accept-loss")
         faults += ["a restore did not fail with the bucket's error"] * (done.returncode == 0 or "403" not in done.stderr)
     s3.hook = lambda _: False
     old.must("status", "--wait", 60)
@@ -55,4 +57,4 @@ def case(folder):
     return faults
 
 
-main(case)
+main(case, seconds=400)

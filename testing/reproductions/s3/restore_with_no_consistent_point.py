@@ -6,7 +6,9 @@ It reports one, and gives halves of atomic appends that the old cluster had drop
 import sys
 import time
 
-from s3_rig import CONTROL, ENV, S3, Cluster, main, say, wait_until
+from s3_mock import S3
+from s3_rig import ENV, S3Cluster
+from script import CONTROL, main, say, wait_until
 
 ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
@@ -16,17 +18,17 @@ ENV.update(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy-secret")
 
 def case(folder):
     s3, regions = S3(), {"east": 3, **({"far": 3} if "two" in sys.argv else {})}
-    old = Cluster(folder, "old", regions).found(s3.url("old-{region}"), "--retain-age", "10s")
+    old = S3Cluster(folder, "old", regions).found(s3.url("old-{region}"), "--retain-age", "10s")
     for region in regions:
         old.must("append", "--region", region, "--shard", "0,1", input="move\n" * 20)
-    assert wait_until(old.is_backed_up, 8)
+    assert wait_until(old.is_backed_up, 8, every=0.3)
     s3.hook = lambda it: not CONTROL and it.kind == "PUT" and it.key.split("/")[2] == "1" and it.fail(503, "SlowDown")
     for _ in range(30):
         for region in regions:
             old.must("append", "--region", region, "--shard", "0,1", "later")
         time.sleep(1)
     old.kill()
-    s3.hook, new = lambda _: False, Cluster(folder, "new", regions)
+    s3.hook, new = lambda _: False, S3Cluster(folder, "new", regions)
     if new.restore_from(s3.url("old-east"), s3.url("new-{region}")).returncode:
         return []
     new.start()
@@ -41,4 +43,4 @@ def case(folder):
     return faults[:1]
 
 
-main(case)
+main(case, seconds=400)

@@ -6,7 +6,8 @@ import ssl
 import struct
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def string(text):
@@ -16,7 +17,7 @@ def string(text):
 class Broker:
     def __init__(self, cluster, node):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        tls.load_verify_locations(cluster.prod / "authority.pem")
+        tls.load_verify_locations(cluster.home / "authority.pem")
         plain = socket.create_connection(("127.0.0.1", cluster.ports[node] + 2000), 20)
         self.stream = tls.wrap_socket(plain, server_hostname="127.0.0.1").makefile("rwb")
         secret = b"\0token\0" + cluster.token.encode()
@@ -37,7 +38,7 @@ class Broker:
 def case(folder):
     from kafka.record.default_records import DefaultRecordBatchBuilder
 
-    cluster, data = Cluster(folder, {"east": 3}).deploy(), b"x" * 200_000
+    cluster, data = Deployment(folder, {"east": 3}).deploy(), b"x" * 200_000
     cluster.must("topic", "create", "t", "--shards", 1)
     broker = Broker(cluster, "east-1")
     _, error, producer, epoch = struct.unpack(">ihqh", broker.call(22, 0, struct.pack(">hi", -1, 10000)))

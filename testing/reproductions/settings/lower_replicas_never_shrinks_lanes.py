@@ -3,11 +3,12 @@ Lanes keep more than three members, so a drain hangs or is refused though three 
 With `control`, the region has had `replicas = 3` from the start."""
 import subprocess
 
-from rig import CONTROL, Cluster, main, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 5}, config=f"[tuning]\nreplicas = {3 if CONTROL else 5}\n").deploy()
+    cluster = Deployment(folder, {"east": 5}, config=f"[tuning]\nreplicas = {3 if CONTROL else 5}\n").deploy()
     cluster.must("append", "--shard", 0, "hello")
     cluster.config = "[tuning]\nreplicas = 3\n"
     # Followers first and the controller's leader last, as is usual.

@@ -8,7 +8,8 @@ With `control`, the file has no mistake and no restart is missed."""
 import ssl
 import time
 
-from rig import CONTROL, Cluster, main
+from deployment_rig import Deployment
+from script import CONTROL, main
 
 
 def shown_certificate(cluster, node):
@@ -23,12 +24,12 @@ def is_silent(cluster):
 
 
 def case(folder):
-    cluster, faults = Cluster(folder, {"east": 3}).deploy(), []
+    cluster, faults = Deployment(folder, {"east": 3}).deploy(), []
     leaked = cluster.must("token", "add", "leaked", "--append", "all").strip()
     cluster.install(*cluster.nodes())
     time.sleep(2)
     cluster.must("token", "revoke", "leaked")
-    tokens = cluster.prod / "tokens.toml"
+    tokens = cluster.home / "tokens.toml"
     whole = tokens.read_text()
     tokens.write_text(whole if CONTROL else whole + 'owner = "operations"\n')
     cluster.install(*cluster.nodes())
@@ -43,7 +44,7 @@ def case(folder):
     cluster.must("certificate", "renew")
     cluster.install(*cluster.nodes())
     time.sleep(3)
-    renewed = ssl.PEM_cert_to_DER_cert((cluster.prod / "east-3" / "node.pem").read_text())
+    renewed = ssl.PEM_cert_to_DER_cert((cluster.home / "east-3" / "node.pem").read_text())
     if is_silent(cluster) and shown_certificate(cluster, "east-3") != renewed:
         faults.append("`status` is healthy, while east-3 has refused its certificate and does not trust its peers'")
         cluster.must("certificate", "drop-old-authority")

@@ -3,12 +3,13 @@ nothing, though every node that it asked cannot reach that region. With `control
 import shutil
 import time
 
-from rig import CONTROL, Cluster, main
+from deployment_rig import Deployment
+from script import CONTROL, main
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3}).deploy()
-    before = shutil.copy(cluster.file, cluster.prod / "before.toml")
+    cluster = Deployment(folder, {"east": 3}).deploy()
+    before = shutil.copy(cluster.file, cluster.home / "before.toml")
     south = [cluster.add_node("south") for _ in range(3)]
     cluster.install(*south)
     cluster.start(*south)

@@ -11,8 +11,8 @@ import subprocess
 import sys
 import time
 
-from kafka_wire import Connection, batch
-from rig import CONTROL, children, main, say, wait_until
+from wire import Connection, batch
+from script import CONTROL, children, main, say, wait_until
 
 SENNIT, PORT, ON_RESTORER = os.environ["SENNIT"], int(os.environ["PORT"]), "restorer" in sys.argv
 SITES = "east=" + ",".join(f"127.0.0.1:{PORT + n}" for n in range(3))
@@ -24,7 +24,7 @@ def run(home, *words):
 
 
 def start(home, first_clock):
-    """Without TLS or tokens, which kafka_wire does not speak."""
+    """Without TLS or tokens, which `wire` does not speak."""
     (home / "cluster.toml").write_text((home / "cluster.toml").read_text().replace('authority = "authority.pem"', ""))
     for node, clock in ("east-1", first_clock), ("east-2", {}), ("east-3", {}):
         (home / node / "node.toml").write_text(f'name = "{node}"\ncluster = "../cluster.toml"\ndata = "data"\n')

@@ -6,13 +6,14 @@ With `control`, that node keeps its links.
 """
 import time
 
-from rig import CONTROL, Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 REGIONS = ["east", "central", "far", "south"]
 
 
 def case(folder):
-    cluster = Cluster(folder, dict.fromkeys(REGIONS, 3), relayed=True).deploy()
+    cluster = Deployment(folder, dict.fromkeys(REGIONS, 3), relayed=True).deploy()
     clients = {region: cluster.connect(region) for region in REGIONS}
 
     def exchange(word, seconds):

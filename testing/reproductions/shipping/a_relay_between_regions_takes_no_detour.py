@@ -5,11 +5,13 @@ The bug: no entry of east's becomes readable in far while that lasts. With `cont
 """
 import time
 
-import detours_rig as rig
+from cut_rig import CutCluster, opposite
+from plain_rig import run
+from script import SetUpFailed
 
 
 def scenario(is_control):
-    cluster = rig.Cluster({"east": 3, "far": 6}, relayed=lambda a, b: a[:-1] != b[:-1] or rig.opposite(a, b))
+    cluster = CutCluster({"east": 3, "far": 6}, relayed=lambda a, b: a[:-1] != b[:-1] or opposite(a, b))
     east, far = cluster.connect("east"), cluster.connect("far")
 
     def crosses(word):
@@ -21,11 +23,11 @@ def scenario(is_control):
         return has_come
 
     if not crosses("before"):
-        raise rig.SetUpFailed("entries did not flow before any fault")
+        raise SetUpFailed("entries did not flow before any fault")
     cluster.cut([it for it in cluster.nodes("far") if it != "far-4"], cluster.nodes("east"))
     cluster.cut(["far-1"], ["far-4"] * (not is_control))
     time.sleep(4)
     return not crosses("during")
 
 
-rig.run(scenario)
+run(scenario, seconds=285)

@@ -7,11 +7,13 @@ invoices those orders again. With `control`, only the links between east and far
 import os
 import time
 
-from rig import CONTROL, Biller, Cluster, invoiced_twice, main, say, wait_until
+from billing import Biller, invoiced_twice
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}, relayed=True)
+    cluster = Deployment(folder, {"east": 3, "central": 3, "far": 3}, relayed=True)
     # The links that are never cut are direct, so only east's are slow.
     table = cluster.dial_table
     cluster.dial_table = lambda node: "\n".join(it for it in table(node).split("\n")

@@ -9,11 +9,12 @@ import sys
 import time
 
 import sennit
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}, relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 3, "central": 3, "far": 3}, relayed=True).deploy()
     if not CONTROL:
         cluster.must("admin", "retire", "far", "--yes")
         cluster.kill(*cluster.nodes("far"))

@@ -9,11 +9,12 @@ import os
 import sys
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 3, "far": 3}, relayed=True)
+    cluster = Deployment(folder, {"east": 3, "far": 3}, relayed=True)
     cluster.install(*cluster.nodes())
 
     def set_clocks(nodes, offset):

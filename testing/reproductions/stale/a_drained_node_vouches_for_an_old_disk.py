@@ -5,11 +5,11 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 4}, 4)
+    cluster = PlainCluster({"east": 4}, 4)
     session = cluster.connect().session()
     for shard in range(4):
         session.append(shard, "finished")
@@ -19,7 +19,7 @@ def scenario(is_control):
     for shard in range(4):
         session.append(shard, "finished")
     cluster.kill("east-1")
-    shutil.copytree(cluster.data("east-1"), f"{cluster.dir}/old")
+    shutil.copytree(cluster.data("east-1"), f"{cluster.home}/old")
     cluster.start("east-1")
     time.sleep(4)
     for shard in range(4):
@@ -30,12 +30,12 @@ def scenario(is_control):
     time.sleep(3)
     cluster.kill(*cluster.names)
     shutil.rmtree(cluster.data("east-1"))
-    shutil.copytree(f"{cluster.dir}/old", cluster.data("east-1"))
+    shutil.copytree(f"{cluster.home}/old", cluster.data("east-1"))
     cluster.start("east-1", *([] if is_control else ["east-4"]))
     time.sleep(2)
 
     def oldest(shard):
-        return cluster.cli("read", "--shard", shard, "--from", "oldest", "--limit", 1, "--timeout", "2s").stdout.strip().split("\t")[-1]
+        return cluster.run("read", "--shard", shard, "--from", "oldest", "--limit", 1, "--timeout", "2s").stdout.strip().split("\t")[-1]
 
     seen = list(ThreadPoolExecutor(4).map(oldest, range(4)))
     print("each shard's oldest entry is", seen)

@@ -5,11 +5,12 @@ import collections
 import time
 
 import sennit
-from rig import Cluster, SetUpFailed, run
+from plain_rig import PlainCluster, run
+from script import SetUpFailed
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 7}, 7)
+    cluster = PlainCluster({"east": 7}, 7)
     client = cluster.connect()
     topic = client.create_topic("ledger", 1)
     keys = [client.new_key() for _ in range(100)]

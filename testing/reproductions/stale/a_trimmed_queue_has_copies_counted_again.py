@@ -5,13 +5,14 @@
 import random
 import time
 
-from disk_rig import CONTROL, Cluster, main, say
+from disk_rig import DiskCluster
+from script import CONTROL, main, say
 
 RETAINED = 16 << 20
 
 
 def case(folder):
-    cluster = Cluster(folder, "old", {"east": 3}, '[storage]\ncompact_after = "1s"\n').found("--retain-bytes", RETAINED)
+    cluster = DiskCluster(folder, "old", {"east": 3}, '[storage]\ncompact_after = "1s"\n').found("--retain-bytes", RETAINED)
     session, queue = cluster.connect().session(), range(4, 8)
     for _ in range(20):
         for n in range(16):
@@ -30,4 +31,4 @@ def case(folder):
     return [words] * (kept < 320 * 30_000)
 
 
-main(case)
+main(case, seconds=285)

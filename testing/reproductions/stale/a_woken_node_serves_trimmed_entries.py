@@ -4,11 +4,11 @@
 import signal
 import time
 
-from rig import Cluster, run
+from plain_rig import PlainCluster, run
 
 
 def scenario(is_control):
-    cluster = Cluster({"east": 3}, 4)
+    cluster = PlainCluster({"east": 3}, 4)
     session = cluster.connect().session()
     for _ in range(3):
         session.append(1, "finished")
@@ -26,7 +26,7 @@ def scenario(is_control):
         cluster.start("east-1")
     cluster.processes["east-1"].send_signal(signal.SIGCONT)
     time.sleep(4)
-    done = cluster.cli("read", "--shard", 1, "--from", "oldest", "--limit", 1, "--timeout", "2s")
+    done = cluster.run("read", "--shard", 1, "--from", "oldest", "--limit", 1, "--timeout", "2s")
     print(f"the read exits with {done.returncode}: {done.stdout}{done.stderr}")
     return "finished" in done.stdout
 

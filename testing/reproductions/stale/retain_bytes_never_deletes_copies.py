@@ -8,13 +8,14 @@ import sys
 import time
 from datetime import timedelta
 
-from disk_rig import CONTROL, Cluster, main, say
+from disk_rig import DiskCluster
+from script import CONTROL, main, say
 
 RETAINED = 16 << 20
 
 
 def case(folder):
-    cluster = Cluster(folder, "old", {"east": 3}, '[storage]\ncompact_after = "1s"\n').found("--retain-bytes", RETAINED)
+    cluster = DiskCluster(folder, "old", {"east": 3}, '[storage]\ncompact_after = "1s"\n').found("--retain-bytes", RETAINED)
     client, has_topics = cluster.connect(), "topics" in sys.argv
     session, (queue, audit) = client.session(), (1, 0) if CONTROL else (0, 1)
     if has_topics:
@@ -36,4 +37,4 @@ def case(folder):
     return [words] * (kept > 2 * RETAINED)
 
 
-main(case)
+main(case, seconds=285)

@@ -6,12 +6,13 @@ Once far is upgraded too, the group must get those orders. With `control`, both 
 import os
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     first = os.environ["SENNIT" if CONTROL else "RELEASE_0_5"]
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), program=first, relayed=CONTROL).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), program=first, relayed=CONTROL).deploy()
     programs, done = dict.fromkeys(("east", "far"), first), []
 
     def run(region, *words, **options):

@@ -5,13 +5,14 @@ East's member has had every order, and those are trimmed behind a snapshot. Sout
 """
 import time
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     import sennit
 
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16), config='[storage]\ncompact_after = "3s"\n').deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16), config='[storage]\ncompact_after = "3s"\n').deploy()
     bookmark = ("--bookmark", folder / "bookmark")
 
     def work(region):

@@ -7,12 +7,12 @@ import sys
 import time
 
 import sennit
-
-from rig import Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1, "far": 1}, ("--lanes", 2, "--shards", 4), relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 1, "far": 1}, ("--lanes", 2, "--shards", 4), relayed=True).deploy()
     cluster.must("admin", "set", "--retain-age", "15s")
     east, far, errors = cluster.connect("east"), cluster.connect("far"), []
     orders = east.create_topic("orders", 2)

@@ -7,12 +7,12 @@ import sys
 import time
 
 import sennit
-
-from rig import Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import background, main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1, "far": 1}, ("--lanes", 2, "--shards", 4), relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 1, "far": 1}, ("--lanes", 2, "--shards", 4), relayed=True).deploy()
     east, far, outcomes = cluster.connect("east", timeout=5), cluster.connect("far"), {}
     orders = east.create_topic("orders", 1)
     time.sleep(2)

@@ -7,12 +7,13 @@ import os
 import shutil
 import time
 
-from rig import CONTROL, Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
     config = '[storage]\ncompact_after = "2s"\n'
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 1, "--shards", 4), config=config).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 1, "--shards", 4), config=config).deploy()
 
     def count(region):
         return len(list(cluster.connect(region, connect_timeout=30).session().read(1, start="oldest")))
@@ -30,7 +31,7 @@ def case(folder):
     cluster.must("admin", "retire", "far", "--yes")
     cluster.stop(*cluster.nodes("far"))
 
-    old, before = cluster.running(), shutil.copy(cluster.file, cluster.prod / "before.toml")
+    old, before = cluster.running(), shutil.copy(cluster.file, cluster.home / "before.toml")
     north = [cluster.add_node("north") for _ in range(3)]
     cluster.install(*north)
     cluster.start(*north)

@@ -7,12 +7,13 @@ With `control`, far's snapshot has both deposits.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CONTROL, Cluster, main, say
+from deployment_rig import Deployment
+from script import CONTROL, main, say
 
 
 def case(folder):
     config = '[storage]\ncompact_after = "3s"\n'
-    cluster = Cluster(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), config=config).deploy()
+    cluster = Deployment(folder, {"east": 3, "far": 3}, ("--lanes", 2, "--shards", 16), config=config).deploy()
     cluster.must("topic", "create", "ledger", "--shards", 1, "--retain", "forever")
     time.sleep(1)
 

@@ -10,7 +10,8 @@ import sys
 import time
 
 import sennit
-from rig import Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import background, main, say, wait_until
 
 WORDS, COUNT = set(sys.argv[1:]), 1500
 
@@ -18,7 +19,7 @@ WORDS, COUNT = set(sys.argv[1:]), 1500
 def case(folder):
     regions = {"east": 1} if "alone" in WORDS else {"east": 1, "far": 1}
     south = ["south-1", "south-2", "south-3"]
-    cluster = Cluster(folder, regions, ("--lanes", 2, "--shards", 4), config='[storage]\ncompact_after = "1s"\n', relayed=True, spare=[*south, "north-1"] if "unfounded" in WORDS else south).deploy()
+    cluster = Deployment(folder, regions, ("--lanes", 2, "--shards", 4), config='[storage]\ncompact_after = "1s"\n', relayed=True, spare=[*south, "north-1"] if "unfounded" in WORDS else south).deploy()
     cluster.must("topic", "create", "orders", "--shards", 2)
     cluster.must("topic", "create", "other", "--shards", 2, *["--retain", "2s"] * ("retention" in WORDS))
     client = cluster.connect("east")
@@ -42,7 +43,7 @@ def case(folder):
         cluster.kill("east-1")
         cluster.must("admin", "retire", "east", "--accept-loss", "--yes", "--region", "far")
     old = cluster.running()
-    shutil.copy(cluster.file, cluster.prod / "before.toml")
+    shutil.copy(cluster.file, cluster.home / "before.toml")
     for _ in south:
         cluster.add_node("south")
     if "unfounded" in WORDS:

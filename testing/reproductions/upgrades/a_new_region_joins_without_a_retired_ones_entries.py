@@ -7,13 +7,14 @@ import os
 import sys
 import time
 
-from rig import Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import main, say, wait_until
 
 COUNT = 1500
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1}, ("--lanes", 2, "--shards", 4), relayed=True, spare=["south-1", "north-1"]).deploy()
+    cluster = Deployment(folder, {"east": 1}, ("--lanes", 2, "--shards", 4), relayed=True, spare=["south-1", "north-1"]).deploy()
     cluster.must("topic", "create", "orders", "--shards", 2)
     client = cluster.connect("east")
     session, orders = client.session(), client.topic("orders")

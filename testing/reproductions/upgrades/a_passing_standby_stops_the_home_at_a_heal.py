@@ -7,12 +7,12 @@ import time
 from itertools import pairwise
 
 import sennit
-
-from rig import Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import background, main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1, "west": 1, "far": 1}, ("--lanes", 2, "--shards", 4), relayed=True).deploy()
+    cluster = Deployment(folder, {"east": 1, "west": 1, "far": 1}, ("--lanes", 2, "--shards", 4), relayed=True).deploy()
     east, west, times = cluster.connect("east"), cluster.connect("west"), []
     orders = east.create_topic("orders", 1)
     time.sleep(2)

@@ -10,14 +10,15 @@ import sys
 import time
 
 import sennit
-from rig import Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import background, main, say, wait_until
 
 QUOTA, REGIONS = '[storage]\nmax_bytes = "256MiB"\n', ("east", "far")
 
 
 def case(folder):
     flags = ("--lanes", 2, "--shards", 16, *["--retain-age", "7d"] * ("age" in sys.argv))
-    cluster = Cluster(folder, dict.fromkeys(REGIONS, 3), flags, config=QUOTA, relayed=True).deploy()
+    cluster = Deployment(folder, dict.fromkeys(REGIONS, 3), flags, config=QUOTA, relayed=True).deploy()
     stored = dict.fromkeys(REGIONS, 0)
 
     def fill(region):

@@ -6,11 +6,12 @@ With `control`, the first client connects after the region is in the cluster fil
 import json
 import shutil
 
-from rig import CONTROL, Cluster, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, main, say, wait_until
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1}, ("--lanes", 2, "--shards", 4)).deploy()
+    cluster = Deployment(folder, {"east": 1}, ("--lanes", 2, "--shards", 4)).deploy()
     old, old_file = cluster.connect("east"), shutil.copy(cluster.file, cluster.file.with_name("before.toml"))
     old.session().append(0, "first")
     cluster.install("east-1", cluster.add_node("south"))

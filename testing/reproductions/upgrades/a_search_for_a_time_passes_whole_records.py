@@ -8,9 +8,8 @@ import subprocess
 import sys
 import tomllib
 
-from rig import children, main, say, wait_until
+from script import children, main, say, wait_until
 
-sys.path.append(os.environ["SENNIT_SOURCE"] + "/testing/kafka")
 from wire import Connection, batch
 
 LOST, AHEAD_MS = b"the batch that is damaged", 4_000_000_000_000

@@ -9,7 +9,7 @@ import time
 import tomllib
 
 from confluent_kafka import KafkaException, Producer
-from rig import children, main, say, wait_until
+from script import children, main, say, wait_until
 
 
 def case(folder):

@@ -7,16 +7,17 @@ import os
 import time
 
 from confluent_kafka import Consumer, Producer
-from rig import CONTROL, Cluster, background, main, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, background, main, wait_until
 
 
 def case(folder):
     first = os.environ["SENNIT" if CONTROL else "LAST_RELEASE"]
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 2, "--shards", 16), program=first).deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 2, "--shards", 16), program=first).deploy()
     cluster.must("topic", "create", "orders", "--shards", 1)
     settings = {
         "bootstrap.servers": ",".join(f"127.0.0.1:{port + 2000}" for port in cluster.ports.values()),
-        **{"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.prod / "authority.pem"), "log_level": 0},
+        **{"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.home / "authority.pem"), "log_level": 0},
         **{"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": cluster.token},
     }
     consumer, producer = Consumer({**settings, "group.id": "billing"}), Producer({**settings, "enable.idempotence": True})

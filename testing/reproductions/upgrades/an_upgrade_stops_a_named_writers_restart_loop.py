@@ -7,7 +7,8 @@ import os
 import subprocess
 import sys
 
-from rig import CONTROL, Cluster, main
+from deployment_rig import Deployment
+from script import CONTROL, main
 
 WRITER = """
 import sys, sennit
@@ -22,7 +23,7 @@ for number in range(1, int(sys.argv[3]) + 1):
 
 def case(folder):
     first = os.environ["SENNIT" if CONTROL else "RELEASE_0_5"]
-    cluster = Cluster(folder, {"east": 3}, ("--lanes", 1, "--shards", 16), program=first).deploy()
+    cluster = Deployment(folder, {"east": 3}, ("--lanes", 1, "--shards", 16), program=first).deploy()
 
     def write(python, through):
         return subprocess.run([python, "-c", WRITER, cluster.file, cluster.token, str(through)], capture_output=True, text=True).stderr

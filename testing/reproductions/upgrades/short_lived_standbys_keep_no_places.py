@@ -6,14 +6,14 @@ import sys
 import time
 
 import sennit
-
-from rig import Cluster, background, main, say, wait_until
+from deployment_rig import Deployment
+from script import background, main, say, wait_until
 
 LIFE_S = 12 if "--control" in sys.argv else 4
 
 
 def case(folder):
-    cluster = Cluster(folder, {"east": 1, "far": 1}, ("--lanes", 2, "--shards", 4)).deploy()
+    cluster = Deployment(folder, {"east": 1, "far": 1}, ("--lanes", 2, "--shards", 4)).deploy()
     cluster.must("admin", "set", "--retain-age", "15s")
     east, far, errors = cluster.connect("east"), cluster.connect("far"), []
     orders = east.create_topic("orders", 2)

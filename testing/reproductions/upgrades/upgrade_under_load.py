@@ -25,7 +25,8 @@ import time
 import traceback
 from urllib.parse import quote
 
-from rig import CONTROL, Cluster, background, children, main, say, wait_until
+from deployment_rig import Deployment
+from script import CONTROL, background, children, main, say, wait_until
 
 IS_OLD, IS_LOST = "old" in sys.argv, "lost" in sys.argv
 KEYS = 5
@@ -212,7 +213,7 @@ class Region:
     def kafka_settings(self):
         brokers = ",".join(f"127.0.0.1:{self.cluster.ports[it] + 2000}" for it in self.cluster.nodes(self.name))
         return {
-            **{"bootstrap.servers": brokers, "security.protocol": "SASL_SSL", "ssl.ca.location": str(self.cluster.prod / "authority.pem")},
+            **{"bootstrap.servers": brokers, "security.protocol": "SASL_SSL", "ssl.ca.location": str(self.cluster.home / "authority.pem")},
             **{"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": self.cluster.token},
             **{"log_level": 0, "reconnect.backoff.max.ms": 1000},
         }
@@ -342,17 +343,17 @@ def restore(cluster, names, source):
     """The recipe of BUCKET.md, on the same addresses."""
     cluster.kill(*cluster.running())
     bucket, cluster.root = cluster.root / "bucket", cluster.root / "restored"
-    cluster.prod, cluster.file, cluster.processes = cluster.root / "prod", cluster.root / "prod" / "cluster.toml", {}
+    cluster.home, cluster.file, cluster.processes = cluster.root / "prod", cluster.root / "prod" / "cluster.toml", {}
     (cluster.root / "bucket").mkdir(parents=True)
     sites = [f"{name}=" + ",".join(map(cluster.site, cluster.nodes(name))) for name in names]
-    command = ["restore", "--dir", cluster.prod, "--from", bucket / source, "--bucket", cluster.root / "bucket", *sites]
+    command = ["restore", "--dir", cluster.home, "--from", bucket / source, "--bucket", cluster.root / "bucket", *sites]
     done = subprocess.run([cluster.program, *command], capture_output=True, text=True)
     if done.returncode:
         return [f"the restore failed: {done.stderr}"]
-    cluster.token, nodes = (cluster.prod / "admin.token").read_text().strip(), [it for name in names for it in cluster.nodes(name)]
+    cluster.token, nodes = (cluster.home / "admin.token").read_text().strip(), [it for name in names for it in cluster.nodes(name)]
     cluster.install(*nodes)
     for name in names:
-        os.rename(cluster.prod / f"{name}-1" / "data", cluster.data(f"{name}-1"))
+        os.rename(cluster.home / f"{name}-1" / "data", cluster.data(f"{name}-1"))
     cluster.start(*nodes)
     cluster.must("status", "--wait", 100)
     return []
@@ -363,7 +364,7 @@ def case(folder):
     for name in ("east", "central", "far", "south"):
         (folder / "bucket" / name).mkdir(parents=True)
     flags = ("--lanes", 3, "--shards", 16, "--bucket", folder / "bucket" / "{region}")
-    cluster = Cluster(folder, {"east": 3, "central": 3, "far": 3}, flags, program=first, config=CONFIG).deploy()
+    cluster = Deployment(folder, {"east": 3, "central": 3, "far": 3}, flags, program=first, config=CONFIG).deploy()
     for topic, shards in {"orders": 2, "payments": 3, "events": 4, "tally": 2, "billing-results": 1, "ledger-results": 1}.items():
         cluster.must("--region", "east", "topic", "create", topic, "--shards", shards)
     time.sleep(2)

@@ -1,1 +1,0 @@
-../consumers/kafka_rig.py

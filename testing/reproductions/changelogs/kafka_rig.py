@@ -1,1 +1,0 @@
-../frameworks/kafka_rig.py

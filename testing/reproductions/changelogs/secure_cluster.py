@@ -1,1 +1,0 @@
-../access/secure_cluster.py

@@ -1,1 +1,0 @@
-../detours/rig.py

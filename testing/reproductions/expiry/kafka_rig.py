@@ -1,1 +1,0 @@
-../kafka_clients/kafka_rig.py

@@ -1,1 +1,0 @@
-../keys/rig.py

@@ -1,1 +1,0 @@
-../rival_groups/rig.py

@@ -1,1 +1,0 @@
-../renumbering/kafka_wire.py
