@@ -16,6 +16,8 @@ from script import CLEAN_UPS, PORT, children
 HTTP_OFFSET = 1000
 KAFKA_OFFSET = 2000
 UPLOAD_SOON = '[tuning]\nupload_after = "1s"\n'
+# These refuse to guess among several regions (BUG-4105).
+REGIONAL_COMMANDS = {"append", "bookmark", "group", "new-key", "read", "snapshot", "tail", "topic", "trim"}
 
 offsets = itertools.cycle(range(200))
 
@@ -37,6 +39,12 @@ class NodeCluster(Cluster):
         self.home, self.ports = home, dict(ports)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         CLEAN_UPS.append(self.print_panics)
+
+    def command(self, *words: object, program: str | None = None, file: Path | str | None = None, token: str | None = None) -> list[str]:
+        """A command that needs a region and names none goes to the first, as it does on a `dev` cluster."""
+        if words[0] in REGIONAL_COMMANDS and "--region" not in words:
+            words = ("--region", region_of(next(iter(self.ports))), *words)
+        return super().command(*words, program=program, file=file, token=token)
 
     def nodes(self, region: str | None = None) -> list[str]:
         return [it for it in self.ports if region in (None, region_of(it))]
