@@ -22,11 +22,12 @@ CONNECTIONS = 8
 CORES = sorted(os.sched_getaffinity(0))
 NO_END = v(2**64 - 1, 2**64 - 1)
 ADMISSIONS = v(1, 1, 0xFFFFFFFF)
+NO_KEYS = v(0)
 
 
 def read(cursor):
     """One page of `ADMISSIONS` from the beginning. The node looks through up to 512 records for it."""
-    return frame(v(4, cursor, 1, cursor % 16, 0) + ADMISSIONS + bytes(8) + NO_END + v(4 << 20, 0, 1))
+    return frame(v(4, cursor, 1, cursor % 16, 0) + ADMISSIONS + NO_KEYS + bytes(8) + NO_END + v(4 << 20, 0, 1))
 
 
 def subscription(number):
