@@ -152,8 +152,11 @@ fn trimmed_entries_leave_the_bucket_of_the_region_that_trimmed_them() {
         rig.world
             .outwait(|world| (stored_bytes(world, EAST) > KEPT_BYTES).then(|| "nothing is freed".into()));
         if regions.len() > 1 {
+            rig.world.run_for(15 * SECOND);
             assert!(stored_bytes(&rig.world, WEST) > 3 * KEPT_BYTES);
+            rig.delete_people();
         }
+        rig.await_freeing();
         rig.finish();
     }
 }
