@@ -17,8 +17,8 @@ A read by key gave the key's whole shard: 251,299 entries and 58 MB for one matc
 A key of up to 23 bytes is listed whole, and a longer one by 152 bits of SHA-256. So `TopicKey` stays `Copy`, though a `ShardSet` doubled to 64 bytes, which the fuzzer of snapshots found in a list of a million. A long key's name begins with its CRC, so a node hashes only the entries that nearly match.
 The list has topics too: an entry may go to `ledger` by one key and to `audit` by another, and both may be accounts' names. It is free of the limit on size, and is left out of an atomic append's fingerprint, so a retry across the upgrade is still recognized.
 
-Older entries have no list. A new entry that is sent to one topic twice always has one, so an old transfer across shards is known by lacking it, and stops the read. One whose keys shared a shard cannot be told from a plain entry.
-That is why the filter is not the default: a 0.6 program that reads by key would silently lose transfers.
+Older entries have no list. A new entry that is sent to one topic twice always has one, so an old transfer across shards is known by lacking it, and stops the read. One whose keys shared a shard cannot be told from a plain entry, and was at first passed over. [Now every old entry of another key stops it](bug-4640-a-read-by-key-passed-over-older-transfers.md).
+That is why the filter is not the default: a 0.6 program that reads by key would fail.
 
 ## Where it is filtered
 

@@ -11,7 +11,7 @@ import signal
 import subprocess
 import time
 
-from cluster import NUMBERED, OTHER, PORT, REGIONS, Broken, Cluster, brief, entry_of, until
+from cluster import NUMBERED, OTHER, PORT, REGIONS, Broken, Cluster, brief, entry_of, need, until
 from contents import EVERY_SHARD, GROUPS, KEYS, kept, list_topics, on, shard_for, shards_of
 
 
@@ -62,6 +62,7 @@ class Checker:
         page = c.http(region, "GET", "/v1/read", shards="0-7", limit=10_000)[1]
         same("a read over HTTP", [entry_of(json.dumps(it)) for it in page.get("entries", [])], numbered)
         same("the last 20", c.read(region, NUMBERED, "--last", 20), numbered[-20:])
+        self.filters(c, region, order)
         for guard in told["guards"]:
             if guard["region"] == region:
                 at = [it["stamp"] for it in numbered].index(guard["stamp"])
@@ -89,6 +90,24 @@ class Checker:
                 [json.loads(c.out(region, "topic", "describe", topic, "--key", key, "--json"))["key_shard"] for key in KEYS],
                 [shard_for(self.told, region, topic, key) for key in KEYS],
             )
+
+    def only(self, c, region, key, *flags):
+        """The stamps that a filtered read of the key gives, and then "refused" if it stops at an older entry."""
+        result = c.run(region, "read", "--json", "--topic", "orders", "--key", key, *flags)
+        stamps = [entry_of(line)["stamp"] for line in result.stdout.splitlines()]
+        is_refused = result.returncode == 1 and b"from before release 0.7" in result.stderr
+        need(is_refused or result.returncode == 0, f"a filtered read in {region}: {result.stderr.decode()[-400:].strip()}")
+        return stamps + ["refused"] * is_refused
+
+    def filters(self, c, region, order):
+        """Before format 8 an entry could name a key and not record it, so a filter may pass over only newer ones."""
+        old = {it["stamp"] for entries in self.told["order"].values() for it in entries if max(self.told["formats"]) < 8}
+        for key in KEYS[:4]:
+            entries = on([shard_for(self.told, region, "orders", key)], order)
+            due = [it["stamp"] if it["key"] == key else "refused" for it in entries if it["key"] == key or it["stamp"] in old]
+            self.same(f"{region}: the latest of {key}", self.only(c, region, key, "--last", 1), due[-1:])
+            due = due[: due.index("refused") + 1] if "refused" in due else due
+            self.same(f"{region}: only {key}", self.only(c, region, key, "--only"), due)
 
     def keys(self, c, orders):
         """A reader of a key gets its entries by every count of shards that any region has had."""
@@ -154,6 +173,8 @@ class Checker:
     def writes(self, c, orders):
         """Appends to the old cluster, and returns the new orders."""
         new = {}
+        c.entries("east", "--topic", "orders", "--key", KEYS[0], "--bookmark", file := c.file())
+        upgrade = file.read_text()
         for guard in self.told["guards"]:
             status, answer = self.guarded(c, guard, "after")
             self.same("a guard from after the tag", status, 200)
@@ -177,6 +198,11 @@ class Checker:
                 )
         c.exchange(EVERY_SHARD)
         now = {region: c.read(region, EVERY_SHARD, "--from", "oldest") for region in REGIONS}
+        self.same(
+            "a filtered read from after the old entries",
+            self.only(c, "east", KEYS[0], "--only", "--bookmark", c.file(upgrade)),
+            [it["stamp"] for it in on(shards_of("orders"), now["east"]) if it["stamp"] in new and it["key"] == KEYS[0]],
+        )
         for region, old in orders.items():
             self.same(f"{region}: old entries stay first", now[region][: len(old)], old)
             self.same(

@@ -400,7 +400,7 @@ pub enum ReadError {
     )]
     TooFarBack { limit_bytes: u64 },
     #[error(
-        "the atomic entry {0} is from before release 0.7, and does not say which keys it named; start after it, or read the key's whole shard"
+        "the entry {0} is from before release 0.7, so it may have named this key without recording that; read the key's whole shard (with neither `only` nor `last`) and choose the entries yourself, or start after the upgrade"
     )]
     UnrecordedKeys(Stamp),
     #[error("the token does not grant reading these shards")]

@@ -7,8 +7,9 @@
 //! name      length, and up to 23 bytes    or    0xff, CRC-32C, and 19 bytes of SHA-256
 //! ```
 //!
-//! No usual payload begins with that mark, which is a zero in more bytes than it needs. An entry that is sent to one topic
-//! twice always has a list. So one that is on two of a topic's shards with none is from before release 0.7. See journal/811.
+//! No usual payload begins with that mark, which is a zero in more bytes than it needs. Before release 0.7 no entry had a list,
+//! whatever it named. So to have none means something only in a chunk that [records keys](crate::ShardChunk::records_keys).
+//! See journal/811 and bug-4640.
 
 use bytes::Bytes;
 use ring::digest::{SHA256, digest};
@@ -25,6 +26,9 @@ const HASHED: u8 = 0xff;
 
 /// The payload of an entry that a page has only for its stamp. It names no key.
 const STUB: &[u8] = &[MARK[0], MARK[1], 0, 0];
+
+/// A list that stands for keys which nobody knows.
+const UNRECORDED: &[u8] = &[MARK[0], MARK[1], 1, 0];
 
 /// For one reader, over all of its topics.
 pub const MAX_FILTER_KEYS: usize = 256;
@@ -106,6 +110,15 @@ pub fn without_named_keys<'a>(shards: &[Shard], payload: &'a [u8]) -> &'a [u8] {
     if shards.iter().any(|shard| shard.topic().is_some()) { split_named_keys(payload).1 } else { payload }
 }
 
+/// The payload of an entry from before release 0.7, as it must be in a chunk that records keys.
+pub fn with_unrecorded_keys(shards: &[Shard], payload: Bytes) -> Bytes {
+    let has_topic = shards.iter().any(|shard| shard.topic().is_some());
+    match has_topic && split_named_keys(&payload).0.is_empty() {
+        true => [UNRECORDED, &payload].concat().into(),
+        false => payload,
+    }
+}
+
 fn decode_named_keys(list: &[u8]) -> impl Iterator<Item = (TopicId, KeyName)> {
     let (mut rest, mut topic) = (&list[MARK.len()..], None);
     take_varint(&mut rest).ok();
@@ -138,7 +151,7 @@ pub struct KeyFilter(Vec<(KeyName, TopicId)>);
 pub enum KeyMatch {
     Yes,
     No,
-    /// It is an atomic entry from before release 0.7, which did not record them.
+    /// It has another key or none, but is from before release 0.7, when an entry could name a key and not record it.
     Unrecorded,
 }
 
@@ -169,8 +182,14 @@ impl KeyFilter {
     }
 
     /// `shards` are all of the entry's, and `list` is [the front of its payload](split_named_keys).
-    pub fn judge(&self, shards: &[Shard], list: &[u8], own_key: Option<&[u8]>) -> KeyMatch {
-        if !list.is_empty() {
+    pub fn judge(
+        &self,
+        shards: &[Shard],
+        records_keys: bool,
+        list: &[u8],
+        own_key: Option<&[u8]>,
+    ) -> KeyMatch {
+        if !list.is_empty() && list != UNRECORDED {
             let is_named = decode_named_keys(list).any(|(topic, name)| self.has(topic, name));
             return if is_named { KeyMatch::Yes } else { KeyMatch::No };
         }
@@ -182,9 +201,12 @@ impl KeyFilter {
         };
         let name = own_key.filter(may_be_wanted).map(KeyName::of);
         let is_read = |shard: Shard| self.0.iter().any(|(_, topic)| shard.topic() == Some(*topic));
+        // An entry that is sent to one topic twice should have a list, wherever it is.
+        let lacks_list =
+            || shards.windows(2).any(|pair| pair[0].topic() == pair[1].topic() && is_read(pair[0]));
         if name.is_some_and(|name| shards.iter().filter_map(|it| it.topic()).any(|it| self.has(it, name))) {
             KeyMatch::Yes
-        } else if shards.windows(2).any(|pair| pair[0].topic() == pair[1].topic() && is_read(pair[0])) {
+        } else if !records_keys || list == UNRECORDED || lacks_list() {
             KeyMatch::Unrecorded
         } else {
             KeyMatch::No
@@ -196,7 +218,7 @@ impl KeyFilter {
         let (list, rest) = split_named_keys(&entry.data);
         entry.is_tombstone
             || shard.topic().is_none()
-            || self.judge(shards, list, own_key(rest)) != KeyMatch::No
+            || self.judge(shards, entry.records_keys, list, own_key(rest)) != KeyMatch::No
     }
 
     /// Leaves other keys' entries out of a page. Tombstones and gaps stay.
@@ -270,12 +292,41 @@ mod tests {
                 let list = encode_named_keys(vec![(topic, KeyName::of(key)), (TOPIC, KeyName::of(b"x"))]);
                 let shards = [topic.shard(0)];
                 [
-                    only(wanted).judge(&shards, &[], Some(key)),
-                    only(wanted).judge(&shards, &list, Some(wanted)),
+                    only(wanted).judge(&shards, true, &[], Some(key)),
+                    only(wanted).judge(&shards, true, &list, Some(wanted)),
                 ]
             };
             assert_eq!(judge(TOPIC), [if wanted == key { KeyMatch::Yes } else { KeyMatch::No }; 2]);
             assert_eq!(judge(TopicId(8)), [KeyMatch::No; 2]);
+        }
+    }
+
+    #[test]
+    fn an_older_entry_is_never_taken_for_another_keys_however_it_is_copied() {
+        let (shard, payload) = (TOPIC.shard(0), Bytes::from_static(b"\x04\x04annpay"));
+        let record = |index, payload: &Bytes, records_keys| {
+            let (mut header, mut builder) = (Header::default(), ChunksBuilder::default());
+            header.stream_state.position.index = index;
+            builder.add(shard, Stamp::start_of(Epoch(5)).plus(index), None, payload.clone());
+            let new = Record::build(header.clone(), &[], &mut builder);
+            let parts = new.chunks().map(|chunk| crate::ChunkParts { records_keys, ..chunk.parts() });
+            Record::assemble(header, &[], &Vec::from_iter(parts))
+        };
+        let judge = |key: &[u8], records: &[Record]| {
+            let entries = records.iter().flat_map(|it| it.chunks()).flat_map(|it| it.entries()).flatten();
+            Vec::from_iter(entries.map(|entry| {
+                let (list, rest) = split_named_keys(&entry.data);
+                only(key).judge(&[shard], entry.records_keys, list, own_key(rest))
+            }))
+        };
+        let decided_before = with_unrecorded_keys(&[shard], payload.clone());
+        let old = [record(1, &payload, false), record(2, &payload, false), record(3, &decided_before, true)];
+        let records = [&old[..], &[record(4, &payload, true)]].concat();
+        let bundles = crate::rebundle(&records);
+        assert_eq!(bundles.len(), 2);
+        for records in [records, bundles] {
+            assert_eq!(judge(b"ann", &records), [KeyMatch::Yes; 4]);
+            assert_eq!(judge(b"bob", &records), [&[KeyMatch::Unrecorded; 3][..], &[KeyMatch::No]].concat());
         }
     }
 

@@ -57,6 +57,11 @@ impl Summary {
     /// The tag of its change.
     pub const TAG: u8 = 23;
 
+    /// The change for a record whose chunks are empty.
+    pub fn blank() -> SmallVec<[u8; MAX_BYTES]> {
+        Self::default().encode(false)
+    }
+
     /// The change. Its size depends only on `has_atomic_entries`.
     pub(crate) fn encode(self, has_atomic_entries: bool) -> SmallVec<[u8; MAX_BYTES]> {
         let mut change = smallvec![Self::TAG, 0, self.has_tombstones.into()];
@@ -102,6 +107,11 @@ impl Record {
             "{self:?} does not have the entries of its {summary:?}"
         );
         summary.elsewhere
+    }
+
+    /// A head of format 8 gives one to each record with entries or a decision.
+    pub fn has_summary(&self) -> bool {
+        self.split_changes().0.is_some()
     }
 
     /// If it is false, the record has neither tombstones nor the marks of a gap.

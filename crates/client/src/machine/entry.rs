@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes};
 use sennit_wire::{
-    AtomicHeader, KeyFilter, KeyMatch, Origin, PerOrigin, Shard, Shards, Stamp, is_hidden_header,
+    AtomicHeader, KeyFilter, KeyMatch, Origin, PerOrigin, Shard, ShardChunk, Shards, Stamp, is_hidden_header,
     split_named_keys,
 };
 
@@ -12,6 +12,7 @@ use crate::rich_entry::Decoded;
 use crate::{RichEntry, metadata};
 
 const UNCOUNTED: u64 = 1 << 63;
+const UNRECORDED_KEYS: u64 = 1 << 62;
 
 /// One entry of the log. Its data may share memory with its neighbours': copy it to keep it long.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +20,7 @@ pub struct Entry {
     /// Its identity, the same in every region.
     pub stamp: Stamp,
     pub data: Bytes,
-    /// Its time in milliseconds, and the flag [`UNCOUNTED`], for which there is no other room.
+    /// Its time in milliseconds, and the flags [`UNCOUNTED`] and [`UNRECORDED_KEYS`], for which there is no other room.
     time_ms: u64,
     details: EntryDetails,
 }
@@ -44,9 +45,10 @@ impl Entry {
     /// The end of the year 9999, after which a time cannot be written in RFC 3339.
     pub(crate) const MAX_TIME_MS: u64 = 253_402_300_799_999;
 
-    /// What to combine with the time of each entry of a chunk that has this total.
-    pub(super) fn flag_for(total: Option<u64>) -> u64 {
-        total.map_or(UNCOUNTED, |_| 0)
+    /// What to combine with the time of each entry of this chunk.
+    pub(super) fn flags_for(chunk: &ShardChunk) -> u64 {
+        let says_all = chunk.records_keys || chunk.shard.topic().is_none();
+        chunk.total.map_or(UNCOUNTED, |_| 0) | if says_all { 0 } else { UNRECORDED_KEYS }
     }
 
     /// Whether it has an [offset](crate::Session::offsets). An entry that was stored before release 0.5 has none.
@@ -126,7 +128,7 @@ impl Entry {
         } else {
             None
         };
-        keys.judge(self.shards(), list.unwrap_or_default(), self.key())
+        keys.judge(self.shards(), self.time_ms & UNRECORDED_KEYS == 0, list.unwrap_or_default(), self.key())
     }
 
     /// All the shards that it was appended to, ascending, whether or not they are being read.
@@ -147,7 +149,8 @@ impl Entry {
     ///
     /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
     pub fn time(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis((self.time_ms & !UNCOUNTED).min(Self::MAX_TIME_MS))
+        let time_ms = self.time_ms & !(UNCOUNTED | UNRECORDED_KEYS);
+        SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.min(Self::MAX_TIME_MS))
     }
 
     pub fn key(&self) -> Option<&[u8]> {

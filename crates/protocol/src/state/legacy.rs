@@ -33,6 +33,11 @@ pub(crate) fn tracks_topics_in_bucket(format: u32) -> bool {
     format >= 8
 }
 
+/// Whether the entries of a checkpoint's decisions say which keys they named.
+pub(super) fn records_keys(format: u32) -> bool {
+    format >= 8
+}
+
 pub(crate) fn stores_erasures(format: u32) -> bool {
     format >= 8
 }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Encoder, Index, Malformed, Record, STORE_FORMAT, Time, Wire};
+use sennit_wire::{Encoder, Index, Malformed, Record, STORE_FORMAT, Summary, Time, Wire};
 
 use crate::context::NodeContext;
 use crate::state::{Change, LaneState};
@@ -28,16 +28,21 @@ pub(crate) struct RecentChanges {
 /// A record that changes a state as this one does. Of its entries, it has only those that a decision needs.
 fn outline(record: &Record) -> Result<Record, Malformed> {
     let (bare, mut changes) = (record.without_entries(), Encoder::default());
+    let mut summary = None;
     for change in Change::all_in(&bare) {
         match change? {
             Change::Agreements(batch) => {
-                Change::Agreements(batch.detached_from(record)?).encode(&mut changes)
+                let batch = batch.detached_from(record)?;
+                // With no summary, its decisions would be taken for an older release's.
+                summary = batch.has_decision().then(Summary::blank);
+                Change::Agreements(batch).encode(&mut changes)
             }
             change => changes.at_version(STORE_FORMAT, |out| change.encode(out)),
         }
     }
     let chunks = Vec::from_iter(bare.chunks().map(|chunk| chunk.parts()));
-    Ok(Record::assemble(record.header().clone(), &changes.take_bytes(), &chunks))
+    let changes = [&summary.unwrap_or_default()[..], &changes.take_bytes()].concat();
+    Ok(Record::assemble(record.header().clone(), &changes, &chunks))
 }
 
 impl RecentChanges {

@@ -28,6 +28,8 @@ const FRAME_BYTES: usize = 16 << 10;
 
 /// Set beside a chunk's lane and origin if it has a total. No pack from before format 6 has it.
 const HAS_TOTAL: u64 = 1 << 16;
+/// The same if it [records its entries' keys](ShardChunk::records_keys). No pack from before format 8 has it.
+const RECORDS_KEYS: u64 = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Block {
@@ -116,7 +118,8 @@ fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
     let (mut list, mut previous) = (Vec::new(), PreviousChunk::default());
     for &(row, chunk) in chunks {
         let (shard, epoch) = (chunk.shard.0, chunk.newest.epoch().0);
-        let lane_and_origin = u64::from(chunk.newest.wide() as u16) | chunk.total.map_or(0, |_| HAS_TOTAL);
+        let flags = chunk.total.map_or(0, |_| HAS_TOTAL) | if chunk.records_keys { RECORDS_KEYS } else { 0 };
+        let lane_and_origin = u64::from(chunk.newest.wide() as u16) | flags;
         let time = chunk.parts().time_ms;
         let fields = [
             shard - previous.shard,
@@ -180,10 +183,12 @@ pub fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>
         let total = step.map(|step| previous.total.wrapping_add(unzigzag(step)));
         let chunk = ChunkParts {
             total,
+            records_keys: lane_and_origin & RECORDS_KEYS != 0,
             shard: Shard(shard),
             time_ms: time,
             newest: Stamp::from_wide(
-                u128::from(epoch) << 64 | u128::from(tick << 16 | lane_and_origin & !HAS_TOTAL),
+                u128::from(epoch) << 64
+                    | u128::from(tick << 16 | lane_and_origin & !(HAS_TOTAL | RECORDS_KEYS)),
             ),
             entries: take_slice(&mut entries, length)?,
         };
