@@ -375,6 +375,7 @@ Older entries use earlier words:
 | 703 | [The figures at 3 million a second, and the roofline](703-the-figures-at-three-million.md) | A measurement |
 | 771 | [A thread whose reads are large does not pause](771-large-reads-do-not-pause.md) | In use |
 | 772 | [Prefetching in the servers](772-prefetching-in-the-servers.md) | In use |
+| 773 | [The long runs, a real disk, and Kafka's port](773-the-long-runs.md) | A measurement |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
 | 860 | [One family of rigs for the scripts on real processes](860-one-rig.md) | In use |
