@@ -3,10 +3,12 @@
 A librdkafka producer that never retries sends batches of 7 MB until the disks are full. No record whose delivery
 report has a definite error may be in the topic.
 
+The records are random, since the store would compress zeros.
 With `default`, they have the default size of 1 MB, and small records. With `control`, they have 0.5 MB.
 """
 
 import collections
+import os
 import sys
 
 from confluent_kafka import KafkaError
@@ -28,7 +30,7 @@ def test():
     while not failed:
         assert number < 200 * count, "the disks did not fill"
         for number in range(number + 1, number + count + 1):  # noqa: B020
-            producer.produce("orders", b"%010d" % number + bytes(padding), on_delivery=note)
+            producer.produce("orders", b"%010d" % number + os.urandom(padding), on_delivery=note)
         assert producer.flush(60) == 0
     wire, stored = Wire(kafka.bootstrap.split(",")[0]), []
     end = wire.offset("orders", 0, -1)[1]
