@@ -21,6 +21,7 @@ stop = threading.Event()
 # By the mark that begins an entry's data: its topics, and all of its marks.
 sent: dict[str, tuple[set[str], list[str]]] = {}
 acknowledged: set[str] = set()
+followed: set[str] = set()
 
 
 def write(cluster: Cluster, region: str) -> None:
@@ -36,25 +37,22 @@ def write(cluster: Cluster, region: str) -> None:
             entry |= {
                 0: {"keys": [other]},
                 1: {"keys": [other], "tag_keys": True},
+                4: {"keys": ["followed"]},
                 2: {"keys": [{"topic": "ledger", "key": "shared"}]},
                 3: {"keys": ["hot"], "tag_keys": True, "unless_changed": stale},
             }.get(kind, {})
             sent[data] = ({topic, "ledger"} if kind == 2 else {topic}, marks)
             batch.append(entry)
+            if kind == 4 and topic == "people":
+                followed.add(data)
         key = cluster.ask(region, "/v1/keys", "")[1]["key"]
         _, answer = cluster.http(region, "/v1/append/batch", batch, key + random.choice(["", "+1"]), 5, topic=topic)
         acknowledged.update(it["data"][:24] for it, stamp in zip(batch, answer.get("stamps", []), strict=False) if stamp)
         time.sleep(0.05)
 
 
-def brokers(cluster: Cluster, region: str) -> dict[str, object]:
-    return {"bootstrap.servers": ",".join(cluster.addresses(region, "kafka").values()), "log_level": 0}
-
-
 def produce(cluster: Cluster, region: str) -> None:
-    producer = Producer(
-        brokers(cluster, region) | {"enable.idempotence": True, "compression.type": "zstd", "partitioner": "murmur2_random"}
-    )
+    producer = Producer(cluster.kafka(region) | {"enable.idempotence": True, "compression.type": "zstd", "partitioner": "murmur2_random"})
     while not stop.is_set():
         data, key = marks = [mark(), mark()]
         sent[data] = ({"people"}, marks)
@@ -67,7 +65,7 @@ def produce(cluster: Cluster, region: str) -> None:
 
 
 def offsets(cluster: Cluster, region: str, topic: str, shards: int) -> dict[tuple[int, str], int]:
-    consumer = Consumer(brokers(cluster, region) | {"group.id": "none", "enable.auto.commit": False, "enable.partition.eof": True})
+    consumer = Consumer(cluster.kafka(region) | {"group.id": "none", "enable.auto.commit": False, "enable.partition.eof": True})
     consumer.assign([TopicPartition(topic, it, OFFSET_BEGINNING) for it in range(shards)])
     ends = [consumer.get_watermark_offsets(TopicPartition(topic, it), 60)[1] for it in range(shards)]
     found, ended = {}, set()
@@ -80,6 +78,39 @@ def offsets(cluster: Cluster, region: str, topic: str, shards: int) -> dict[tupl
             found[record.partition(), record.value()[:24].decode()] = record.offset()
     consumer.close()
     return found
+
+
+def follow(cluster: Cluster, region: str, seen: list[str]) -> None:
+    """Reads one key. If the erasure overtakes it, it must be told so, and it then ends `seen` with an empty name."""
+    bookmark = None
+    while not stop.is_set():
+        status, page = cluster.ask(region, "/v1/read", topic="people", keys="followed", only="true", bookmark=bookmark)
+        if status != 200:
+            expect(page["error"] == "trimmed", f"a reader by key got {page}")
+            seen.append("")
+            return
+        seen += [it["data"][:24] for it in page["entries"]]
+        bookmark = page["bookmark"]
+        time.sleep(0.1)
+
+
+def commit(cluster: Cluster, region: str, places: dict[tuple[int, str], int], hidden: set[str]) -> dict[int, str]:
+    """Puts a Kafka group at an entry of each partition that is to stay, and returns those."""
+    chosen = {partition: (name, offset) for (partition, name), offset in places.items() if name not in hidden}
+    consumer = Consumer(cluster.kafka(region) | {"group.id": region})
+    consumer.commit(offsets=[TopicPartition("people", it, offset) for it, (_, offset) in chosen.items()], asynchronous=False)
+    consumer.close()
+    return {partition: name for partition, (name, _) in chosen.items()}
+
+
+def check_resumption(cluster: Cluster, region: str, wanted: dict[int, str]) -> None:
+    consumer = Consumer(cluster.kafka(region) | {"group.id": region, "enable.auto.commit": False, "auto.offset.reset": "error"})
+    for partition, name in wanted.items():
+        consumer.assign([TopicPartition("people", partition)])
+        record = consumer.poll(60)
+        got = record and (record.error() or record.value()[:24].decode())
+        expect(got == name, f"after a restore, {region}'s group resumed partition {partition} at {got}, and not at {name}")
+    consumer.close()
 
 
 def check_files(when: str, folder: Path, erased: set[str]) -> None:
@@ -119,6 +150,8 @@ def case(folder: Path) -> None:
             cluster.run("topic", "create", topic, "--shards", 2)
         cluster.insist("topic", "describe", "ledger", "--region", "far")
         writers = [background(work, cluster, it) for it in REGIONS for work in [write, produce]]
+        seen: dict[str, list[str]] = {it: [] for it in REGIONS}
+        writers += [background(follow, cluster, *it) for it in seen.items()]
         cluster.break_something(dice, REGIONS)
         for topic in ["doomed", "people"]:
             cluster.insist("topic", "resize", topic, "--shards", 4)
@@ -134,6 +167,8 @@ def case(folder: Path) -> None:
         hidden = {json.loads(it)["data"][:24] for it in read.splitlines()}
         time.sleep(2)
         before = {region: offsets(cluster, region, "people", 4) for region in REGIONS}
+        committed = {region: commit(cluster, region, before[region], hidden) for region in REGIONS}
+        logs = {region: [it["data"][:24] for it in cluster.read("people", "--region", region)] for region in REGIONS}
         say(len(hidden), "to erase are in", len(marked_files(folder, hidden)), "files")
         fault = background(lambda: [cluster.break_something(dice, REGIONS) for _ in range(3)])
         time.sleep(0.5)
@@ -152,6 +187,10 @@ def case(folder: Path) -> None:
         check_rest(cluster, "at the finish", hidden)
         after = {region: offsets(cluster, region, "people", 4) for region in REGIONS}
         for region in REGIONS:
+            log = logs[region] + [it["data"][:24] for it in cluster.read("people", "--region", region, "--from", "remains")]
+            got, own = [it for it in seen[region] if it], list(dict.fromkeys(it for it in log if it in followed))
+            say(f"a reader by key in {region} got {len(got)} of {len(own)}", "and was overtaken" * ("" in seen[region]))
+            expect(got == own[: len(got)], f"a reader by key in {region} skipped an entry, or got another key's")
             wanted = {place: offset for place, offset in before[region].items() if place[1] not in hidden}
             moved = [(place, offset, after[region].get(place)) for place, offset in wanted.items() if after[region].get(place) != offset]
             expect(not moved, f"in {region}, {len(moved)} of {len(wanted)} offsets moved: {moved[:4]}")
@@ -166,17 +205,17 @@ def case(folder: Path) -> None:
         check_files(f"after {old}'s old disk returned", folder, erased)
         check_rest(cluster, "after the old disk returned", hidden)
         time.sleep(5)
-    restore(folder, cluster.binary, dice.choice(REGIONS), hidden, erased)
+    restore(folder, cluster.binary, dice.choice(REGIONS), hidden, erased, committed)
 
 
-def restore(folder: Path, binary: str, source: str, hidden: set[str], erased: set[str]) -> None:
+def restore(folder: Path, binary: str, source: str, hidden: set[str], erased: set[str], committed: dict[str, dict[int, str]]) -> None:
     port, target = int(os.environ["PORT"]), folder / "restored"
     (folder / "second").mkdir()
     sites = [f"{region}=" + ",".join(f"127.0.0.1:{port + 3 * at + n}" for n in range(3)) for at, region in enumerate(REGIONS)]
     subprocess.run(
         [binary, "restore", "--dir", target, "--from", folder / "bucket", "--source", source, "--bucket", folder / "second", *sites],
         check=True,
-        stdout=subprocess.DEVNULL,
+        capture_output=True,
     )
     cluster, nodes = Cluster(binary, target), []
     try:
@@ -189,6 +228,8 @@ def restore(folder: Path, binary: str, source: str, hidden: set[str], erased: se
         check_rest(cluster, "after a restore", hidden)
         await_erasure(cluster)
         check_files("after a restore", folder, erased)
+        for region, wanted in committed.items():
+            check_resumption(cluster, region, wanted)
         expect(not cluster.panics(), f"after a restore: {cluster.panics()}")
     finally:
         for node in nodes:

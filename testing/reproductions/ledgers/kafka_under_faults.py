@@ -26,18 +26,6 @@ acknowledged: dict[str, tuple[str, int, int] | None] = {}
 failures: Counter[str] = Counter()
 
 
-def settings(cluster: Cluster, region: str, token: str) -> dict[str, Any]:
-    return {
-        "bootstrap.servers": ",".join(cluster.addresses(region, "kafka").values()),
-        "security.protocol": "SASL_SSL",
-        "ssl.ca.location": str(cluster.folder / "authority.pem"),
-        "sasl.mechanism": "PLAIN",
-        "sasl.username": "token",
-        "sasl.password": token,
-        "log_level": 0,
-    }
-
-
 def draft(name: str) -> tuple[bytes | None, bytes, list[tuple[str, bytes]]]:
     filler = random.choice([b"", b"squeezable " * 9, b"squeezable " * 400, os.urandom(90).hex().encode()])
     filler = filler if random.randrange(500) else b"large " * 100_000
@@ -114,9 +102,9 @@ def case(folder: Path) -> None:
         cluster.insist("topic", "describe", "orders", "--region", "far")
         token = cluster.run("token", "add", "hog", "--append", "all", "--read", "all")
         time.sleep(2)
-        configs = {it: settings(cluster, it, token) for it in REGIONS}
-        hog, admin = Cluster(cluster.binary, cluster.folder), AdminClient(settings(cluster, "east", cluster.token or ""))
+        hog, admin = Cluster(cluster.binary, cluster.folder), AdminClient(cluster.kafka("east"))
         hog.token = token
+        configs = {it: hog.kafka(it) for it in REGIONS}
         writers = [
             background(produce, configs[REGIONS[n % 2]], REGIONS[n % 2], it)
             for n, it in enumerate(["none", "gzip", "snappy", "lz4", "zstd"])

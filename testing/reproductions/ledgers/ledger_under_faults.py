@@ -92,6 +92,19 @@ def teller(cluster: Cluster, region: str, writer: str) -> None:
         time.sleep(0.1)
 
 
+def counter(cluster: Cluster, region: str, writer: str) -> None:
+    """Like a teller, but it takes the version and the bookmark from the account's last entry."""
+    number = 0
+    while not stop.is_set():
+        name, number = f"{writer}/{number}", number + 1
+        [account] = named[name] = [f"{region}-counter-{random.randrange(3)}"]
+        status, page = cluster.http(region, "/v1/read", topic="ledger", keys=account, last=1)
+        if status == 200 and (page["entries"] or page["at_end"]):
+            version = sum(int(it["data"].split()[1]) + 1 for it in page["entries"])
+            entry = {"key": account, "tag_keys": True, "unless_changed": page["bookmark"], "data": f"{name} {version}"}
+            send(cluster, region, cluster.ask(region, "/v1/keys", "")[1]["key"] + "+0", [entry])
+
+
 def follow(cluster: Cluster, keys: list[str], regions: list[str]) -> None:
     seen, bookmark, is_last = [], None, False
     while not is_last:
@@ -182,6 +195,7 @@ def case(folder: Path) -> None:
         tails: list[Any] = []
         writers = [background(write, cluster, it, f"{it}{n}", n > 0) for it in REGIONS for n in range(2)]
         writers += [background(teller, cluster, it, f"teller-{it}{n}") for it in REGIONS for n in range(2)]
+        writers += [background(counter, cluster, it, f"teller-{it}{n}") for it in REGIONS for n in range(2, 4)]
         if "SENNIT_CLIENTS" in os.environ:
             writers += [background(thin_client, cluster, *it, tails) for it in zip(REGIONS, dice.sample(["go", "java"], 2), strict=True)]
         readers = [

@@ -70,6 +70,17 @@ class Cluster(DevCluster):
     def nodes(self) -> list[str]:
         return sorted(it.parent.name for it in self.folder.glob("*/node.toml"))
 
+    def kafka(self, region: str) -> dict[str, Any]:
+        """The settings for librdkafka."""
+        secure = {
+            "security.protocol": "SASL_SSL",
+            "ssl.ca.location": str(self.folder / "authority.pem"),
+            "sasl.mechanism": "PLAIN",
+            "sasl.username": "token",
+            "sasl.password": self.token,
+        }
+        return {"bootstrap.servers": ",".join(self.addresses(region, "kafka").values()), "log_level": 0} | (secure if self.token else {})
+
     def http(
         self, region: str, path: str, body: object = None, key: str | None = None, timeout: float = 20, **query: object
     ) -> tuple[int, dict[str, Any]]:
