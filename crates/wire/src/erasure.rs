@@ -65,6 +65,8 @@ impl Erasure {
 pub struct ErasureReport {
     /// Of all that was ever ordered, so that regions can be compared. Zero if nothing was.
     pub digest: u64,
+    /// The purge that every disk must have finished, or zero. The head may not hear a node that a client does.
+    pub purge: u64,
     /// The first few topics and shards that are unfinished, by name, and how many there are.
     pub unfinished: Vec<String>,
     pub unfinished_count: u64,

@@ -47,6 +47,8 @@ pub struct Report {
     pub is_joining: bool,
     /// Only the epoch lane's head has one.
     pub erasure: Option<crate::ErasureReport>,
+    /// The purge that this node's disk has finished, or zero.
+    pub purged: u64,
 }
 
 impl Report {

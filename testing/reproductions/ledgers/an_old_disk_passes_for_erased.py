@@ -1,15 +1,16 @@
 """An erasure finishes. A node then returns with a disk from before it, and can reach no other node, though clients can reach it.
-`status` must not both show it up, and call the erasure finished. In the control it can reach the others, and is given time.
+`status` must not both show it up, and call the erasure finished. In the control it returns with its own disk.
 """
 
 import json
 import re
 import shutil
+import socket
 import time
 from pathlib import Path
 
 from marks import mark, marked_files
-from rig import CONTROL, expect, main, say, started
+from rig import CONTROL, eventually, expect, main, started
 
 
 def case(folder: Path) -> None:
@@ -25,18 +26,28 @@ def case(folder: Path) -> None:
         assert marked_files(folder / "old", marks) and not marked_files(node, marks)
 
         cluster.run("fault", "kill", node.name)
-        shutil.rmtree(node / "data")
-        shutil.move(folder / "old", node / "data")
         if not CONTROL:
-            config = node / "node.toml"
-            config.write_text(re.sub(r'(east-[^2]) = ".*"', r'\1 = "127.0.0.1:1"', config.read_text()))
+            shutil.rmtree(node / "data")
+            shutil.move(folder / "old", node / "data")
+        config = node / "node.toml"
+        settings = config.read_text()
+        # A port that is bound, and refuses connections.
+        closed = socket.socket()
+        closed.bind(("127.0.0.1", 0))
+        config.write_text(re.sub(r'(east-[^2]) = ".*"', rf'\1 = "127.0.0.1:{closed.getsockname()[1]}"', settings))
         cluster.run("fault", "restart", node.name)
         for _ in range(20):
             status = json.loads(cluster.attempt("status", "--json").stdout)
             [own] = [it for it in status["nodes"] if it["name"] == node.name]
-            say(own.get("pid"), status["erasure"]["waits"], list(marked_files(node, marks)))
+            if own["up"] and not status["erasure"]["waits"]:
+                expect(not marked_files(node, marks), "the erasure is called finished, and a node that is up has its bytes")
             time.sleep(0.05)
-        say(cluster.attempt("status").stdout)
+        cluster.run("fault", "kill", node.name)
+        config.write_text(settings)
+        cluster.run("fault", "restart", node.name)
+        cluster.wait_until_healthy()
+        eventually(lambda: not json.loads(cluster.attempt("status", "--json").stdout)["erasure"]["waits"])
+        expect(not marked_files(node, marks), "the node kept the bytes once it could reach the others")
 
 
 main(case)

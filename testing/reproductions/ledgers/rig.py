@@ -20,6 +20,7 @@ from urllib.parse import urlencode
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "rig"))
 from dev_rig import DevCluster, running
+from dev_rig import eventually as eventually
 
 CONTROL = "control" in sys.argv[1:]
 SMALL_FILES = '\n[tuning]\nupload_after = "1s"\n[storage]\nsegment_bytes = "512KiB"\n'

@@ -39,11 +39,13 @@ pub(super) fn describe(living: &[&RegionReports], status: &Status) -> Option<Era
     }
     for (region, report) in living.iter().zip(&reports) {
         let name = &region.name;
-        let Some(ErasureReport { waits, is_bucket_versioned, former_buckets, .. }) = report else {
+        let Some(ErasureReport { purge, waits, is_bucket_versioned, former_buckets, .. }) = report else {
             erasure.waits.push(format!("{name} to say how far it has got"));
             continue;
         };
-        erasure.waits.extend(waits.iter().map(|wait| describe_wait(region, *wait)));
+        let unpurged = region.members().filter(|(_, it)| *purge != 0 && it.purged != *purge);
+        let unheard = unpurged.map(|(_, it)| ErasureWait::Disk(it.node)).filter(|it| !waits.contains(it));
+        erasure.waits.extend(waits.iter().copied().chain(unheard).map(|wait| describe_wait(region, wait)));
         let versions = is_bucket_versioned
             .then(|| format!("the old versions of objects, and any locked ones, in {name}'s bucket"));
         let former = former_buckets.iter().map(|it| format!("the former bucket {it}"));

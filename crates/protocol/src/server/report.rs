@@ -159,6 +159,7 @@ impl Server {
             is_retention_suspended: epoch_lane(ctx, &self.replicas).log().state.retention.is_suspended(),
             is_joining: epoch_lane(ctx, &self.replicas).log().state.catalogue.is_joining(ctx),
             erasure: self.eraser.report(ctx, epoch_lane(ctx, &self.replicas)),
+            purged: if ctx.store.is_purged() { ctx.store.purge().version } else { 0 },
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {

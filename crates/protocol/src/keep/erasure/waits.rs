@@ -31,6 +31,7 @@ impl Eraser {
         let mut purged = ctx.setup.layout.data_lanes().filter_map(|lane| purged_bucket(ctx, lane).flatten());
         Some(ErasureReport {
             digest: *digest,
+            purge: state.erasures.purge.version,
             unfinished: topics.chain(shards).take(MAX_NAMED).collect(),
             unfinished_count: all.len() as u64,
             waits,
