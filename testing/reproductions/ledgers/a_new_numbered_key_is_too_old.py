@@ -3,7 +3,8 @@
 from pathlib import Path
 
 import requests
-from rig import CONTROL, expect, main, started
+from rig import expect, main, started
+from script import CONTROL
 
 
 def case(folder: Path) -> None:

@@ -14,7 +14,8 @@ from pathlib import Path
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
 from marks import mark, marked_files
-from rig import SMALL_FILES, Cluster, background, expect, main, say, started
+from rig import SMALL_FILES, Cluster, background, expect, main, started
+from script import BINARY, PORT, say
 
 REGIONS, SEED = ["east", "far"], int(os.environ.get("SEED", "1"))
 stop = threading.Event()
@@ -137,7 +138,7 @@ def await_erasure(cluster: Cluster) -> None:
     deadline, waits = time.monotonic() + 150, None
     while waits != []:
         assert time.monotonic() < deadline, f"the erasure still waits for {waits}"
-        erasure = json.loads(cluster.attempt("status", "--json").stdout)["erasure"]
+        erasure = json.loads(cluster.run("status", "--json").stdout)["erasure"]
         waits = erasure and erasure["waits"]
         time.sleep(0.1)
 
@@ -147,7 +148,7 @@ def case(folder: Path) -> None:
     config = SMALL_FILES + 'local_bytes = "4MiB"\n' * (SEED % 2)
     with started(folder, "--regions", "east,far", "--nodes", str(3 + SEED // 2 % 2), config=config) as cluster:
         for topic in ["doomed", "people", "ledger"]:
-            cluster.run("topic", "create", topic, "--shards", 2)
+            cluster.must("topic", "create", topic, "--shards", 2)
         cluster.insist("topic", "describe", "ledger", "--region", "far")
         writers = [background(work, cluster, it) for it in REGIONS for work in [write, produce]]
         seen: dict[str, list[str]] = {it: [] for it in REGIONS}
@@ -156,9 +157,9 @@ def case(folder: Path) -> None:
         for topic in ["doomed", "people"]:
             cluster.insist("topic", "resize", topic, "--shards", 4)
         old = dice.choice(cluster.nodes())
-        cluster.run("fault", "kill", old)
+        cluster.must("fault", "kill", old)
         shutil.copytree(cluster.folder / old / "data", folder.with_suffix(".old"))
-        cluster.run("fault", "restart", old)
+        cluster.must("fault", "restart", old)
         cluster.insist("status", "--wait", 60)
         grow = background(cluster.insist, "admin", "grow", "--lanes", 6, "--yes")
         if dice.random() < 0.5:
@@ -196,34 +197,34 @@ def case(folder: Path) -> None:
             expect(not moved, f"in {region}, {len(moved)} of {len(wanted)} offsets moved: {moved[:4]}")
             expect(not hidden & {name for _, name in after[region]}, f"Kafka's consumer gets erased entries in {region}")
 
-        cluster.run("fault", "kill", old)
+        cluster.must("fault", "kill", old)
         shutil.rmtree(cluster.folder / old / "data")
         shutil.move(folder.with_suffix(".old"), cluster.folder / old / "data")
-        cluster.run("fault", "restart", old)
+        cluster.must("fault", "restart", old)
         cluster.insist("status", "--wait", 60)
         await_erasure(cluster)
         check_files(f"after {old}'s old disk returned", folder, erased)
         check_rest(cluster, "after the old disk returned", hidden)
         time.sleep(5)
-    restore(folder, cluster.binary, dice.choice(REGIONS), hidden, erased, committed)
+    restore(folder, dice.choice(REGIONS), hidden, erased, committed)
 
 
-def restore(folder: Path, binary: str, source: str, hidden: set[str], erased: set[str], committed: dict[str, dict[int, str]]) -> None:
-    port, target = int(os.environ["PORT"]), folder / "restored"
+def restore(folder: Path, source: str, hidden: set[str], erased: set[str], committed: dict[str, dict[int, str]]) -> None:
+    port, target = PORT, folder / "restored"
     (folder / "second").mkdir()
     sites = [f"{region}=" + ",".join(f"127.0.0.1:{port + 3 * at + n}" for n in range(3)) for at, region in enumerate(REGIONS)]
     subprocess.run(
-        [binary, "restore", "--dir", target, "--from", folder / "bucket", "--source", source, "--bucket", folder / "second", *sites],
+        [BINARY, "restore", "--dir", target, "--from", folder / "bucket", "--source", source, "--bucket", folder / "second", *sites],
         check=True,
         capture_output=True,
     )
-    cluster, nodes = Cluster(binary, target), []
+    cluster, nodes = Cluster(target), []
     try:
         for node in cluster.nodes():
             with (target / node / "node.toml").open("a") as file, (target / node / "node.log").open("w") as log:
                 file.write(SMALL_FILES)
                 file.flush()
-                nodes.append(subprocess.Popen([binary, "node", "--config", target / node / "node.toml"], stdout=log, stderr=log))
+                nodes.append(subprocess.Popen([BINARY, "node", "--config", target / node / "node.toml"], stdout=log, stderr=log))
         cluster.insist("status", "--wait", 60)
         check_rest(cluster, "after a restore", hidden)
         await_erasure(cluster)

@@ -13,7 +13,8 @@ from typing import Any
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, Message, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
-from rig import SMALL_FILES, Cluster, background, expect, main, say, started
+from rig import SMALL_FILES, Cluster, background, expect, main, started
+from script import say
 
 REGIONS, SEED, SHARDS = ["east", "far"], int(os.environ.get("SEED", "1")), 3
 # Each region's offsets begin at a multiple of this.
@@ -98,11 +99,11 @@ def follow(config: dict[str, Any], limit: int, logs: list[list[str]], ends: list
 def case(folder: Path) -> None:
     dice = random.Random(SEED)
     with started(folder, "--regions", "east,far", "--nodes", "3", "--tls", config=SMALL_FILES.replace("512KiB", "2MiB")) as cluster:
-        cluster.run("topic", "create", "orders", "--shards", SHARDS)
+        cluster.must("topic", "create", "orders", "--shards", SHARDS)
         cluster.insist("topic", "describe", "orders", "--region", "far")
-        token = cluster.run("token", "add", "hog", "--append", "all", "--read", "all")
+        token = cluster.must("token", "add", "hog", "--append", "all", "--read", "all").strip()
         time.sleep(2)
-        hog, admin = Cluster(cluster.binary, cluster.folder), AdminClient(cluster.kafka("east"))
+        hog, admin = Cluster(cluster.folder), AdminClient(cluster.kafka("east"))
         hog.token = token
         configs = {it: hog.kafka(it) for it in REGIONS}
         writers = [
@@ -116,7 +117,7 @@ def case(folder: Path) -> None:
         }
         readers = [background(follow, configs[it], limit, logs, ends[it]) for (it, limit), logs in seen.items()]
         for codec in [*dice.sample(["gzip", "snappy", "lz4", "zstd", "uncompressed"], 5), "producer"]:
-            cluster.run("token", "quota", "hog", "--append", dice.choice(["20KB", "200KB"]), "--read", dice.choice(["20KB", "300KB"]))
+            cluster.must("token", "quota", "hog", "--append", dice.choice(["20KB", "200KB"]), "--read", dice.choice(["20KB", "300KB"]))
             grow = background(cluster.insist, "admin", "grow", "--lanes", 6 if codec == "lz4" else 3, "--yes") if codec == "lz4" else None
             cluster.break_something(dice, REGIONS)
             change = ConfigEntry("compression.type", codec, incremental_operation=AlterConfigOpType.SET)
@@ -124,7 +125,7 @@ def case(folder: Path) -> None:
                 say(codec, it.exception() or "")
             if grow:
                 grow.join()
-        cluster.run("token", "quota", "hog", "--append", "unlimited", "--read", "unlimited")
+        cluster.must("token", "quota", "hog", "--append", "unlimited", "--read", "unlimited")
         stop.set()
         for it in writers:
             it.join()
@@ -133,7 +134,7 @@ def case(folder: Path) -> None:
         expect(not failures, f"producers failed: {failures}")
         truth = {}
         for region in REGIONS:
-            reads = [cluster.run("read", "--shard", f"orders/{it}", "--json", "--region", region) for it in range(SHARDS)]
+            reads = [cluster.must("read", "--shard", f"orders/{it}", "--json", "--region", region) for it in range(SHARDS)]
             logs = truth[region] = [[json.loads(line)["data"].split()[0] for line in it.splitlines()] for it in reads]
             ends[region] += map(len, logs)
             expect(set(acknowledged) <= {name for log in logs for name in log}, f"{region} lacks an entry")

@@ -11,7 +11,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from rig import SMALL_FILES, Cluster, background, expect, faults, main, say, started
+from rig import SMALL_FILES, Cluster, background, expect, faults, main, started
+from script import say
 
 REGIONS, SEED = ["east", "far"], int(os.environ.get("SEED", "1"))
 KEYS = [f"k{n}" for n in range(10)] + ["é ü&=,+", "long" * 20, "long" * 20 + "x", "x" * 23, "x" * 24]
@@ -190,7 +191,7 @@ def check_keys(cluster: Cluster, region: str, log: list[str], **start: str) -> N
 def case(folder: Path) -> None:
     dice, flags = random.Random(SEED), ["--tls"] * ("SENNIT_CLIENTS" not in os.environ)
     with started(folder, "--regions", "east,far", "--nodes", "3", *flags, config=SMALL_FILES + 'local_bytes = "4MiB"\n') as cluster:
-        cluster.run("topic", "create", "ledger", "--shards", 2)
+        cluster.must("topic", "create", "ledger", "--shards", 2)
         cluster.insist("topic", "describe", "ledger", "--region", "far")
         tails: list[Any] = []
         writers = [background(write, cluster, it, f"{it}{n}", n > 0) for it in REGIONS for n in range(2)]
@@ -219,7 +220,7 @@ def case(folder: Path) -> None:
         stop.set()
         for it in writers:
             it.join()
-        cluster.wait_until_healthy()
+        cluster.healthy()
         time.sleep(3)
         counts["settled"] = 1
         for it in readers:

@@ -2,15 +2,11 @@
 
 import http.client
 import json
-import os
 import random
-import shutil
 import ssl
-import subprocess
-import sys
-import tempfile
 import threading
 import time
+import tomllib
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -18,18 +14,13 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "rig"))
-from dev_rig import DevCluster, running
-from dev_rig import eventually as eventually
+import cluster_rig
+import script
+from dev_rig import running
+from script import BINARY, say
 
-CONTROL = "control" in sys.argv[1:]
 SMALL_FILES = '\n[tuning]\nupload_after = "1s"\n[storage]\nsegment_bytes = "512KiB"\n'
-began = time.monotonic()
 faults: list[str] = []
-
-
-def say(*words: object) -> None:
-    print(f"[{time.monotonic() - began:6.1f}]", *words, flush=True)
 
 
 def expect(holds: object, otherwise: str) -> None:
@@ -46,22 +37,30 @@ def background(work: Callable[..., object], *arguments: object) -> threading.Thr
         except Exception:
             expect(False, traceback.format_exc()[-900:])
 
-    thread = threading.Thread(target=guarded, daemon=True)
-    thread.start()
-    return thread
+    return script.background(guarded)
 
 
-class Cluster(DevCluster):
-    def attempt(self, *words: object, stdin: str = "", token: str | None = None) -> subprocess.CompletedProcess[str]:
-        token = token or self.token
-        environment = os.environ | ({"SENNIT_TOKEN": token} if token else {})
-        command = [self.binary, "--cluster", str(self.file), *map(str, words)]
-        return subprocess.run(command, capture_output=True, text=True, input=stdin, env=environment, check=False)
+class Cluster(cluster_rig.Cluster):
+    """The one in a folder that `sennit dev` or `sennit restore` made."""
 
-    def insist(self, *words: object, stdin: str = "", token: str | None = None) -> str:
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder / "cluster.toml")
+        self.folder, token = folder, folder / "admin.token"
+        self.token = token.read_text().strip() if token.exists() else None
+
+    def logs(self) -> Iterator[Path]:
+        return self.folder.glob("*/node.log")
+
+    def addresses(self, region: str, port: str) -> list[str]:
+        return [node[port] for it in tomllib.loads(self.file.read_text())["regions"] if it["name"] == region for node in it["nodes"]]
+
+    def urls(self, region: str = "east") -> list[str]:
+        return [f"{'https' if self.token else 'http'}://{it}" for it in self.addresses(region, "http")]
+
+    def insist(self, *words: object) -> str:
         """For a command that is safe to repeat."""
         for _ in range(5):
-            done = self.attempt(*words, stdin=stdin, token=token)
+            done = self.run(*words)
             if done.returncode == 0:
                 return done.stdout
             say(words, "failed:", done.stderr[-300:].strip())
@@ -80,13 +79,13 @@ class Cluster(DevCluster):
             "sasl.username": "token",
             "sasl.password": self.token,
         }
-        return {"bootstrap.servers": ",".join(self.addresses(region, "kafka").values()), "log_level": 0} | (secure if self.token else {})
+        return {"bootstrap.servers": ",".join(self.addresses(region, "kafka")), "log_level": 0} | (secure if self.token else {})
 
     def http(
         self, region: str, path: str, body: object = None, key: str | None = None, timeout: float = 20, **query: object
     ) -> tuple[int, dict[str, Any]]:
         """Asks any node. The status is 0 if there was no whole answer."""
-        address = random.choice(list(self.addresses(region, "http").values()))
+        address = random.choice(self.addresses(region, "http"))
         headers = ({"Idempotency-Key": key} if key else {}) | ({"Authorization": f"Bearer {self.token}"} if self.token else {})
         if self.token:
             tls = ssl.create_default_context(cafile=self.folder / "authority.pem")
@@ -150,26 +149,19 @@ def started(folder: Path, *flags: str, config: str = SMALL_FILES, bucket: bool =
     for name in ["dev", "bucket"]:
         (folder / name).mkdir()
     flags += ("--bucket", str(folder / "bucket")) * bucket
-    with running(os.environ["SENNIT"], folder / "dev", "--shards", "16", "--rtt", "30ms", *flags) as dev:
-        cluster = Cluster(dev.binary, dev.folder)
+    with running(BINARY, folder / "dev", "--shards", "16", "--rtt", "30ms", *flags) as dev:
+        cluster = Cluster(dev.dir)
         for node in cluster.nodes() if config else []:
-            with (dev.folder / node / "node.toml").open("a") as file:
+            with (dev.dir / node / "node.toml").open("a") as file:
                 file.write(config)
             cluster.insist("fault", "restart", node)
-        cluster.wait_until_healthy()
+        cluster.healthy()
         yield cluster
 
 
 def main(case: Callable[[Path], None]) -> None:
-    """Exits with 1 if a promise was broken, and with 2 if the set-up failed. $KEEP keeps the folder."""
-    folder = Path(tempfile.mkdtemp(prefix="sennit-case-"))
-    try:
+    def run(folder: Path) -> list[str]:
         case(folder)
-        status = int(bool(faults))
-    except Exception:
-        traceback.print_exc(file=sys.stdout)
-        status = 1 if faults else 2
-    if not (status and os.environ.get("KEEP")):
-        shutil.rmtree(folder, ignore_errors=True)
-    say(["PASS", f"FAIL: {len(faults)} in {folder}", f"SET-UP FAILED in {folder}"][status])
-    os._exit(status)
+        return faults
+
+    script.main(run, seconds=600)

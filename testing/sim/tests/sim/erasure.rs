@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sennit::{Bookmark, GroupOptions, ReadError, Retain, Session, Start, TrimError, Until};
 use sennit_checker::marks::mark;
-use sennit_sim::{BucketFault, Death, ObjectHarm, Shape, World};
+use sennit_sim::{BucketFault, Death, ObjectHarm, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stamp};
 
 const EAST: Origin = Origin(0);
@@ -254,6 +254,25 @@ fn an_old_disk_that_returns_is_waited_for_and_gives_no_other_its_bytes() {
     world.run_for(3 * SECOND);
     assert_eq!(survey(&mut world, EAST, "people"), []);
     world.slow_disk(old, Duration::ZERO);
+    await_erasure(&mut world, PEOPLE);
+}
+
+/// BUG-4611.
+#[test]
+fn an_old_disk_that_only_clients_can_reach_is_waited_for() {
+    let mut world = filled(&[3]);
+    let [old, others @ ..] = &world.nodes_of(EAST)[..] else { panic!() };
+    let copy = world.disk(*old).clone();
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    world.crash(*old);
+    world.restore(*old, &copy);
+    let links =
+        Vec::from_iter(others.iter().flat_map(|it| [[*old, *it], [*it, *old]]).map(|it| it.map(Party::Node)));
+    links.iter().for_each(|[from, to]| world.cut(*from, *to));
+    world.start(*old);
+    assert_waits_for(&mut world, "east-1 to rewrite its disk");
+    links.iter().for_each(|[from, to]| world.mend(*from, *to));
     await_erasure(&mut world, PEOPLE);
 }
 
