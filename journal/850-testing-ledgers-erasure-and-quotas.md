@@ -9,15 +9,15 @@ Two promises were broken, and are mended: [BUG-4610](bug-4610-a-new-numbered-key
 
 ## Ledgers over HTTP, Go and Java
 
-`ledger_under_faults.py` has two regions, a bucket, eviction, eight faults, two raises and two splits of lanes. Seeds 1 to 5 had 47,000 acknowledged entries. Three had the Go and Java clients, and the other two had TLS.
+`ledger_under_faults.py` has two regions, a bucket, eviction, eight faults, two raises and two splits of lanes. Seeds 1 to 6 had 59,000 acknowledged entries. Four had the Go and Java clients, and the other two had TLS.
 
 | Promise | Verdict |
 |---|---|
-| A key can be used for ten minutes, at any node of its region | **Broken** for numbered keys (BUG-4610). It held in seeds 2 to 5, after the fix. |
+| A key can be used for ten minutes, at any node of its region | **Broken** for numbered keys (BUG-4610). It held in seeds 2 to 6, after the fix. |
 | A repeat appends nothing and gets the first stamps, under plain and numbered keys, after a hang-up, a raise or a split | Held |
-| If every attempt says `refused`, the entry is not in the log | Held, for 1,700 entries. Nearly all were failed guards. |
+| If every attempt says `refused`, the entry is not in the log | Held, for 2,100 entries. Nearly all were failed guards. |
 | Entries with one key keep their order, and an entry with several is on all of their shards | Held |
-| Guards with `tag_keys` hold in a batch, from the bookmark of a read with `only` or `last` | Held |
+| Guards with `tag_keys` hold in a batch, from the bookmark of a read with `only` or `last` | Held. Only seeds 5 and 6 guarded from `last`. |
 | `only` and `last` give every entry of the keys and no other, in both regions, from bookmarks that roam, and after a trim | Held, with keys of 23, 24, 80 and 81 bytes too |
 | A key's last entry is no older than one that was acknowledged, given its context in another region | Held |
 | A search for the last entry fails at a trim | Held |
@@ -35,7 +35,7 @@ Two promises were broken, and are mended: [BUG-4610](bug-4610-a-new-numbered-key
 | The same, of every node that answers | **Broken** by an old disk that only clients can reach (BUG-4611) |
 | An old disk that rejoins is purged, and so is a restored cluster | Held |
 | Nothing else is lost, in either region or after a restore | Held |
-| No offset moves, and a Kafka group resumes at its record after a restore | Held |
+| No offset moves, and a Kafka group resumes at its record after a restore | Held. The group came with seeds 3 and 4. |
 | A running reader by key skips nothing | Held. None was overtaken, so its error was not judged. |
 | Kafka's consumers get no erased record once the order returns, and a repeated batch does not bring one back | Held, once |
 | It waits for a node that is down, and for a region until that is retired | Held, once |
@@ -52,7 +52,7 @@ Two promises were broken, and are mended: [BUG-4610](bug-4610-a-new-numbered-key
 | Promise | Verdict |
 |---|---|
 | Consumers get each record whole, once, in order and at its acknowledged offset, with a limit of 300 bytes or 1 MiB, and after 40 random seeks | Held |
-| Only an atomic entry's primary has its key | Held as far as that no copy had one, and each primary did |
+| Only an atomic entry's primary has its key | Held |
 | A throttled client gets no error, and loses nothing | Held, through all three ports, and once for Go and Java |
 | A change of quota takes effect within a second | Held at the node. librdkafka first sat out the pause that it had been given: a minute, for 600 KB at 10 KB a second. The manual now says so. |
 | `max.message.bytes`, `LogAppendTime`, limits on timestamps, keys in compacted topics, and creation on first use in `dev` | Held, once |

@@ -608,6 +608,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4590](bug-4590-a-seed-expected-an-owner-to-know-of-others-appends.md) | test | fixed | A seed expected a name's owner to know of another region's appends |
 | [4596](bug-4596-a-bookmark-in-the-first-bundle-went-to-the-bucket.md) | low | fixed | A read from a bookmark in the disk's first bundle went to the bucket |
 | [4610](bug-4610-a-new-numbered-key-was-too-old.md) | medium | fixed | A new numbered key was too old at another node |
+| [4611](bug-4611-an-old-disk-passed-for-erased.md) | medium | fixed | An old disk passed for erased |
 | [4640](bug-4640-a-read-by-key-passed-over-older-transfers.md) | high | fixed | A read of one key passed over older transfers |
 
 <!-- end -->
