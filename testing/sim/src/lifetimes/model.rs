@@ -99,8 +99,18 @@ pub struct Name {
     pub context: Option<Context>,
     /// A change is under way, or its outcome is unknown.
     pub is_busy: bool,
-    /// A restore keeps an erasure even if that is beyond its cut.
-    pub may_be_erased: bool,
+    /// The topics whose erasure has been asked for. A restore keeps one even if that is beyond its cut.
+    pub may_be_erased: BTreeSet<TopicId>,
+}
+
+impl Name {
+    /// Whether a survey may find this. A topic may be missing only if that very one may have been erased.
+    pub fn allows(&self, found: &Option<Definition>) -> bool {
+        let possible = Vec::from_iter(self.versions.possible());
+        let mut ids = possible.iter().filter_map(|it| it.as_ref()?.id);
+        Definition::is_among(found, &possible)
+            || (found.is_none() && ids.any(|id| self.may_be_erased.contains(&id)))
+    }
 }
 
 #[derive(Debug)]

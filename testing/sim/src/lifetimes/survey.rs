@@ -7,7 +7,7 @@ use fastrand::Rng;
 use sennit::{Entry, Offsets, ReadError, Session, Start, Topic};
 use sennit_wire::Origin;
 
-use super::model::{Definition, Model, Name};
+use super::model::{Definition, Model};
 use super::work::{INVOICES, NAMES, ORDERS, note_of, read};
 
 pub struct Survey {
@@ -58,12 +58,12 @@ impl Survey {
 
     pub fn judge(&self, model: &mut Model) {
         for name in NAMES {
-            let (found, Name { versions, may_be_erased, .. }) = (self.definition(name), model.name(name));
+            let (found, expected) = (self.definition(name), model.name(name));
             assert!(
-                Definition::is_among(&found, &Vec::from_iter(versions.possible()))
-                    || (*may_be_erased && found.is_none()),
-                "O5: region {} has the wrong {name}: {found:?}, after {versions:?}",
-                self.region
+                expected.allows(&found),
+                "O5: region {} has the wrong {name}: {found:?}, after {:?}",
+                self.region,
+                expected.versions
             );
         }
         for contents in self.noted() {

@@ -176,7 +176,7 @@ impl Task {
             .changes
             .push((Markers { before, after: None }, new.clone()));
         let erased = old.as_ref().and_then(|it| it.id).filter(|_| new.is_none() && self.draws_erasure());
-        self.model.borrow_mut().name(name).may_be_erased |= erased.is_some();
+        self.model.borrow_mut().name(name).may_be_erased.extend(erased);
         let client = self.session.client();
         let outcome = match (old, new) {
             _ if erased.is_some() => client.erase_topic(name).await.map(|()| None),
