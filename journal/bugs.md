@@ -610,6 +610,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4610](bug-4610-a-new-numbered-key-was-too-old.md) | medium | fixed | A new numbered key was too old at another node |
 | [4611](bug-4611-an-old-disk-passed-for-erased.md) | medium | fixed | An old disk passed for erased |
 | [4640](bug-4640-a-read-by-key-passed-over-older-transfers.md) | high | fixed | A read of one key passed over older transfers |
+| [4650](bug-4650-a-seed-destroyed-every-copy-of-three-records.md) | test | fixed | A seed destroyed every copy of three records, and expected no loss |
 
 <!-- end -->
 

@@ -4,13 +4,15 @@
 //! The usual checks cannot follow the last two, and excuse whatever had expired under an earlier policy. So this keeps its
 //! own account of the entries that each region owes its readers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit::{Metadata, Retain, Until};
+use sennit::{Metadata, ReadError, Retain, Until};
 use sennit_protocol::messages::HeadMessage;
-use sennit_wire::{AdminCommand, Origin, RegionSettings, ShardSet, Stream};
+use sennit_wire::{AdminCommand, Index, Lane, Origin, RegionSettings, ShardSet, Stream};
 
+use crate::check::holdings::has_record;
 use crate::faults::Growth;
 use crate::rng::{RngExt, ms};
 use crate::{AppendId, Shape, World};
@@ -36,6 +38,8 @@ pub struct PolicyChanges {
     /// It is kept for ever, so every region owes all of these, even one that joins later.
     ledger: (ShardSet, Vec<AppendId>),
     topics: u32,
+    /// The data lanes' records whose every copy this has destroyed, by rolling back disks.
+    destroyed: BTreeSet<(Lane, Index)>,
     /// How many entries were owed, and read.
     judged: u64,
 }
@@ -75,6 +79,7 @@ impl PolicyChanges {
             world,
             ledger: (0.into(), Vec::new()),
             topics: 0,
+            destroyed: BTreeSet::new(),
             judged: 0,
         };
         this.await_health();
@@ -201,7 +206,7 @@ impl PolicyChanges {
         self.world.run_for(AMPLE);
     }
 
-    /// The epoch lane's members go back to disks from before a change, and the other lanes lose nothing.
+    /// The epoch lane's members go back to disks from before a change, and every other lane keeps a member.
     fn overrule(&mut self) {
         let (region, lane) = (Origin(0), self.world.cluster.layout().epoch_lane());
         let ((name, topic), backups) = (self.new_topic(Retain::Default), self.world.back_up_region(region));
@@ -228,7 +233,11 @@ impl PolicyChanges {
         if !self.world.layout().data_lanes().all(is_intact) {
             return self.restore_settings(region);
         }
+        // A member that has just joined lacks the earlier records, so those may be on these disks alone (BUG-4650).
+        let before = self.records_on_disks(region);
         self.world.roll_back(&Vec::from_iter(backups.into_iter().filter(|(node, _)| members.contains(node))));
+        self.destroyed = &before - &self.records_on_disks(region);
+        trace!("policy: no disk is left with {:?}", self.destroyed);
         self.world.run_for(AMPLE);
         self.world.outwait(|world| {
             world.order(region, AdminCommand::Overrule(lane));
@@ -244,6 +253,21 @@ impl PolicyChanges {
         self.judge(&[region], topic, &entries);
     }
 
+    /// The data lanes' records that some node of the region has.
+    fn records_on_disks(&self, region: Origin) -> BTreeSet<(Lane, Index)> {
+        let mut records = BTreeSet::new();
+        for node in self.world.nodes_of(region) {
+            let store = self.world.server(node).expect("it is running").store();
+            for lane in self.world.layout().data_lanes() {
+                let stream = Stream { lane, origin: region };
+                let tail = (store.tip(stream).position.index + 1..=store.last(lane).index)
+                    .filter(|index| has_record(&self.world, store, stream, *index));
+                records.extend(store.held(stream).flatten().chain(tail).map(|index| (lane, index)));
+            }
+        }
+        records
+    }
+
     /// None of this may stop retention for good.
     fn expect_expiry(&mut self) {
         self.append_everywhere(0.into());
@@ -255,7 +279,16 @@ impl PolicyChanges {
 
     fn judge(&mut self, regions: &[Origin], set: ShardSet, owed: &[AppendId]) {
         for region in regions {
-            let read = self.read(*region, set);
+            let (read, ending) = self.try_read(*region, set);
+            match ending {
+                // That excuses no entry.
+                Err(ReadError::Damaged { lane, first, last, .. }) => assert!(
+                    first <= last && (first..=last).all(|index| self.destroyed.contains(&(lane, index))),
+                    "a reader was told that records {first} to {last} of lane {lane} are lost, but only {:?} are",
+                    self.destroyed
+                ),
+                ending => assert_eq!(ending, Ok(())),
+            }
             let lost = owed.iter().find(|entry| !read.contains(entry));
             assert!(
                 lost.is_none(),
@@ -265,14 +298,20 @@ impl PolicyChanges {
         }
     }
 
-    /// What is left. Nothing is being appended, so retention does not overtake the reader.
     fn read(&mut self, region: Origin, set: ShardSet) -> Vec<AppendId> {
+        let (entries, ending) = self.try_read(region, set);
+        assert_eq!(ending, Ok(()));
+        entries
+    }
+
+    /// What is left. Nothing is being appended, so retention does not overtake the reader.
+    fn try_read(&mut self, region: Origin, set: ShardSet) -> (Vec<AppendId>, Result<(), ReadError>) {
         let session = self.world.new_session(region);
         let start = (self.world.all_that_is_left(region), Some(sennit_checker::Start::Oldest));
         let reader = self.world.read_sets(session, vec![set], start, Until::End);
         self.world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
-        assert_eq!(self.world.reading(reader).ending, Some(Ok(())));
-        self.world.reading(reader).delivered.clone()
+        let reading = self.world.reading(reader);
+        (reading.delivered.clone(), reading.ending.clone().expect("it has ended"))
     }
 
     fn await_health(&mut self) {
