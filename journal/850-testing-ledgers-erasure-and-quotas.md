@@ -27,7 +27,7 @@ Two promises were broken, and are mended: [BUG-4610](bug-4610-a-new-numbered-key
 
 ## Erasure
 
-`erasure_under_faults.py` puts random marks in data, keys and headers, and searches every file, logs included, and every Zstandard frame. Before each erasure the search found the marks in dozens of files. Seeds 1 to 5 and 7 ran.
+`erasure_under_faults.py` puts random marks in data, keys and headers, and searches every file, logs included, and every Zstandard frame. Before each erasure the search found the marks in dozens of files. Seeds 1 to 8 ran, the last after both fixes.
 
 | Promise | Verdict |
 |---|---|
@@ -35,7 +35,7 @@ Two promises were broken, and are mended: [BUG-4610](bug-4610-a-new-numbered-key
 | The same, of every node that answers | **Broken** by an old disk that only clients can reach (BUG-4611) |
 | An old disk that rejoins is purged, and so is a restored cluster | Held |
 | Nothing else is lost, in either region or after a restore | Held |
-| No offset moves, and a Kafka group resumes at its record after a restore | Held. The group came with seeds 3 and 4. |
+| No offset moves, and a Kafka group resumes at its record after a restore | Held. Seeds 3, 4, 6 and 8 had the group. |
 | A running reader by key skips nothing | Held. None was overtaken, so its error was not judged. |
 | Kafka's consumers get no erased record once the order returns, and a repeated batch does not bring one back | Held, once |
 | It waits for a node that is down, and for a region until that is retired | Held, once |
@@ -47,7 +47,7 @@ Two promises were broken, and are mended: [BUG-4610](bug-4610-a-new-numbered-key
 
 ## Kafka, quotas and links
 
-`kafka_under_faults.py` has a producer for each codec, transfers over HTTP, and a quota and a topic's codec that keep changing. Seeds 1 and 2 had 16,000 records, all through librdkafka over TLS.
+`kafka_under_faults.py` has a producer for each codec, transfers over HTTP, and a quota and a topic's codec that keep changing. Seeds 1 to 3 had 24,000 records, all through librdkafka over TLS.
 
 | Promise | Verdict |
 |---|---|
