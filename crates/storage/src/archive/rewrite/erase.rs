@@ -102,8 +102,7 @@ impl Examiner<'_> {
             let block = open.whole_block(number)?;
             self.read_bytes += size_of_rows(block.rows());
             // An older release uploaded records with their changes.
-            let has_changes =
-                |row: &Record| layout.is_none() && !row.is_bundle() && !row.changes().is_empty();
+            let has_changes = |row: &Record| layout.is_none() && row.has_changes();
             if block.rows().iter().any(|row| purge.is_needed_by(row) || has_changes(row)) {
                 return Ok(true);
             }
