@@ -5,20 +5,20 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.6.0
 
-One open bug gives a wrong answer: BUG-4320, after a restore. And the lines below on offsets, gaps, `oldest` and homes have corners where one is still possible. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
+No open bug is known to give a wrong answer. But the lines below on offsets, gaps, `oldest` and homes have corners where one is still possible. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
 
 These are what the fixes leave:
 
 - **Offsets** ([600](600-numberings-of-offsets.md)). Topics and regions from before format 8 keep their offsets, which begin at 0 in every region until their next overrule or restore, so another region's offset is not refused there.
   Putting all of a region's disks back to snapshots begins no new numbering. Two restores from one backup are kept apart only by the clock.
 - **Kafka's groups** ([605](605-refusing-a-kafka-group-its-place.md)). `group move` to the region that already has a group does not reserve it. No test has a slow move of a Kafka group, or lost commits in two regions.
-- **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap. No seed overrules a lane that has shards.
+- **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap.
 - **`oldest`** ([621](621-oldest-fails-rather-than-leave-a-hole.md)) can fail in an added or restored region until its own retention passes the holes. It checks tombstones for each shard alone, and a reader that resumes from its bookmark does not check.
 - That two full regions cannot wait for each other's retention is from reading, for disks of like sizes ([620](620-retention-takes-only-a-prefix.md)).
 - An object that the bucket cannot read, and that no disk has, stops its stream's scrub until an operator deletes it (BUG-4080). No test deletes one so.
 - **A state machine's home** ([630](630-a-state-machine-declares-its-regions.md#limits)) cannot be handed over while its replicas run, and is not in the mixed seeds. Replicas that make different kinds of declaration are not detected.
 - A region that is added after a raise may choose other primaries for the oldest atomic entries of a lax or rival topic ([610](610-one-copy-of-an-atomic-entry-is-primary.md)).
-- A read by key with `last` is refused until nodes can filter by key. A lone survivor cannot look up topics for a new client.
+- A lone survivor cannot look up topics for a new client.
 - The controller still lowers `min_replicas` to the size of a smaller region. Only the simulator reaches that (BUG-4120).
 - A lost region's change of retention can outlive its earlier change of configs, and the seeds of lifetimes now allow that (BUG-4140).
 - `test_a_backlog_wider_than_the_brokers_memory…` waits for a passing peak, and has missed it on 0.6.0 and since. It is not traced.
@@ -30,9 +30,11 @@ These are what the fixes leave:
 - **No independent test has run the fixes of BUG-4145, 4146, 4150, 4151 and 4180 to 4186.** The planted bugs of 4040, 4100 to 4105, 4121, 4122 and 4150 have not been run, or only by their authors.
 - **The audit's `kafka_clients` has no verdict on this code.** Its one run, on starved cores, ended with groups 39,000 to 64,000 records behind. A skip was not ruled out, so run it on a quiet machine. Most of `testing/reproductions/list.txt` has not run since the rigs changed.
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
-
-**A Kafka producer was once acknowledged with no offset,** in `test_history.py`, just after a trim and a restart of every node. The record was stored once. The test then passed 55 runs of 55, so the cause is untraced, and it may be a regression.
-The broker answers -1 if it cannot look the offset up, and now logs why. A retry of a batch that has since been trimmed is one suspect, and a lookup that times out is another.
+- Which failure gave one Kafka producer no offset is unknown (BUG-4570). A batch that is trimmed before it is answered still has none.
+- **Overrules** (760). A gap waits only for its own origin's earlier entries, and a record that every disk has lost waits for none (BUG-4505). BUG-4509's inquiry does not hear a node that is down, or that takes over 0.2 s.
+  The seeds that lose entries have no topics, groups, keys or named writers, and overrule only one region. The checker of histories judges only those that lose nothing.
+- A bookmark whose anchor is on another region's unknown lane times out, and is never refused (BUG-4504). `remains` can leave out entries that a late lane still has, if they had expired in the source region.
+- **No independent test has run the fixes of BUG-4320 and 4500 to 4509.**
 
 ### The fast path
 
@@ -46,19 +48,23 @@ The broker answers -1 if it cannot look the offset up, and now logs why. A retry
 
 ### Fleets
 
-- **Not built:** fair shares by cost, quotas, and one request for all of a node's lanes. So BUG-384 and 3800 stand, as do the silent cap on Kafka's connections and the queue behind compressed batches.
-  For shares: `lag_ms` and `Crowded` go to every client of a node, and the standing queue is at the heads as well as the inbox. A throttled socket must still have its pings read.
-- **Overload:** `overload` took 80% of its peak, against 85%. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
+- **BUG-384 stands.** A second surcharge on floods of reads halved the harm, took three fifths of honest pollers' answers, and was removed (782). A quota does not stop it, since its answers are small.
+- **Not built:** round robin by cost in the inbox and at heads, so `lag_ms` and `Crowded` still go to every client of a node; and one request for all of a node's lanes. The striper and the readers' turns keep token buckets of their own (781).
+- **Quotas** were measured once, in a debug build on one node. The simulator has none. A group's heartbeats wait behind their own token's flood (780).
+- BUG-4532's fix has run only in the simulator. Kafka's turns are back, and why they once caused BUG-3802 was traced only by reading (781).
+- **Overload:** `overload` took 74 and 80% of its peak, against 85%. It speeds up once the offer ends, so the generator is the first suspect. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
 - `crowd`'s p99 rose by 7 to 14 ms with 720 to 722. Narrowing the hold (737) gained nothing, so the cause is unknown. With one lane for each node it is 12 to 15 ms.
-- A tail's SDK still visits every cursor, and updates are budgeted by a constant (736). **`polls` has had a p99 of 28 ms in all four runs since 735, and had 21 before.** That regression is untraced: suspect sending a poll's reads to one node.
+- A tail's SDK still visits every cursor, and updates are budgeted by a constant (736).
 - **An agreement costs the engines 4 to 8% less, where the aim was half** (716). Its profile is flat, so it needs fewer commits. Timing in receipts adds about 2 ms to a client that makes only atomic appends (715).
-- With 6,000 clients an entry costs a third more than with 600, and 10,000 have not run. A checkpoint's pause with busy tables is untimed (717).
+- With 6,000 clients an entry costs a third more than with 600, and 10,000 have not run, since the generator runs out of files. A checkpoint's pause with busy tables is untimed (717).
 - Two overloaded runs were killed, probably for the generator's memory ([640](640-mending-the-benchmark.md)). That has not recurred.
 
 ### Weights and catching up
 
-- **`catch-up` has stalled for 0.9 s in two of six runs since nodes got weights,** and in none of three before (703). It is a regression, seen only with 16 lanes so far. Moves are not the cause, and the pacer's floor probably is (726).
-- **30 million take 5.3 s, against 5,** in one run, and took 6.7 s on another host with the machine half idle. The load tool's readers are the first suspect (726). `catch-up-long` takes 3.3 s, against 2.5. Over a round trip of 1.5 s, the first entry comes 5.3 s after a heal.
+- **`catch-up` has stalled for 0.5 to 0.9 s with 16 lanes since nodes got weights, and that regression is not fixed.** Two quiet runs since had 116 and 324 ms. Probably admission speeds up at the end, past what the hottest reader can take (800).
+- **One reader stopped for 3 s in a catch-up, once,** in a run with experimental windows (BUG-4552). It is not traced.
+- **30 million take 5.3 to 5.7 s, against 5.** The limits are the first second, each node's one bulk thread, and tmpfs (800). A second bulk thread is in that entry's apparatus, untimed.
+- `catch-up-long` took 3.1 s, against 2.5, with a stall of 766 ms, before BUG-4551's fix. Over a round trip of 1.5 s, the first entry comes after 3.5 round trips. `hot-shard` misses only in its first second.
 - **With one lane for each node, weights may never rest.** A region that is over half full has no room for a half-speed node's seats: one script had a p99 of 1.1 s, and 13 moves in 25 s (725). It has no test.
 - Nothing here has run on separate machines. Long links do not use eight connections from their first byte, and larger admissions have no test.
 - Ejection for long round trips and slow links stays, since ten fault tests fail without it. A weak node is tried again every 5 to 40 minutes, which can cost seconds of lag.
@@ -67,28 +73,40 @@ The broker answers -1 if it cannot look the offset up, and now logs why. A retry
 
 - Growth splits the largest lane, and not the busiest, so it cannot isolate a hot shard. Undated keys and writers' names stay on the founding lanes. Reads to the end, counts and trims need the parent to serve (670, 680).
 - A lane that is placed but not yet split into, and loses every disk, waits for an overrule though it never had an entry. The seeds leave it one disk.
-- A node that alone committed a split before an overrule of the epoch lane may tell clients of it. No test needs `regain_splits`, or the second half of BUG-4445's fix. No seed overrules a lane with shards.
-- Only librdkafka, of Kafka's clients, has run through a split. A region grown from 3 lanes to 6 costs the same at 3 million a second as one founded so. Its peak is untimed, and so is whether large regions want two lanes for each node.
-- BUG-4485 has relatives that nobody has traced: a head's `drop_overdue`, and the client's `FindDeps` and `take_on_signed`, trust only lanes that they know.
+- A node that alone committed a split before an overrule of the epoch lane may tell clients of it. The arm of `Pass::take_answers` that BUG-4445 added has no test.
+- **A grown cluster's peak was 8 and 11% below a founded one's,** and its CPU for an entry 12% higher (two pairs, 3 lanes grown to 6). It is untraced. One suspect is that a tail of all a parent's present shards asks for `Selection::Only`.
 - What BUG-3787 leaves: if a living region never had the lost records, readers wait.
 - On real processes, the independent check of splits (745) had no power cuts, S3, new region or weights. **Its six timed checks were late, on starved cores.**
 
 ### The bucket and full disks
 
-- **Not built:** `sennit erase` (691 has a design), and a topic's retention in bytes. Kafka's commits and heartbeats can still wait behind a replay, and each new coordinator renews a dead member. Deleted topics keep memory, and thousands of retentions take an idle core.
-- **With several regions, a trim alone frees nothing in a bucket,** since that would move restored offsets (691). Dead entries under half of an object stay, and superseded objects that were copied to a new bucket are never deleted.
+- **Not built:** a topic's retention in bytes. Kafka's commits and heartbeats can still wait behind a replay. Deleted topics keep memory, and thousands of retentions take an idle core.
+- **Erasure is new** (830). Each purge rewrites every file of every node, and a later order begins it again. It has not been timed on a large disk or under load. Objects before an accepted loss wait for retention.
+  An atomic entry's other shards are named only if the entries can still be read. Versioned buckets are detected only in a mock. Python and HTTP have no call for it.
+- Dead entries under half of an object stay, and superseded objects that were copied to a new bucket are never deleted.
 - A Kafka replay of many partitions downloads 2.1 to 2.2 times what it consumes, against 2 (690). Replays were timed only in debug builds. The choice of queue for the bucket's reads has no test.
 - A search for an offset can still ask the bucket for what the disks have. BUG-3972 remains for a bucket that refuses only writes. Kafka's search by time reads from the first record without a bucket, in older topics, after a restore, and after one timestamp far in the future.
-- **Rewriting objects is new, and a seed has already found a loss in it** (BUG-4486). An object that overlaps a repair keeps its dead entries.
-- The seeds of `lifetimes` run without the bucket's invariants, so only those of `faults` judge O3 and O18.
+- **Rewriting objects is new, and a seed has already found a loss in it** (BUG-4486). An object that overlaps a repair keeps its dead entries, unless they are erased.
+- The seeds of `lifetimes` judge O3 and O18, and O1 only in part.
 - BUG-3853 stays, since obeying a deletion ahead of its backlog would break K7. The eighth that bounds a small region's effect on shares is a judgment (740).
+
+### HTTP, Java and Go
+
+- **There is no index by key.** `latest` scans back on the engine's thread, and fails after 512 MiB. After a lull it can read much of the burst before it (811).
+- A page that ends by its size is not marked as the end, so its cursor joins the subscription up to 2 s late (812). 5,000 quiet followers cost 15% of a core, and thousands that stop reading delay their token's other streams by a minute. Their memory was measured without TLS.
+- The command line's `append` takes one key. No test moves a loaded connection between HTTP's threads.
+- **A thin client's batch spends an idempotency key on each lane,** and a token has 13,000 a second. Many small clients of one token, or many lanes, will meet that (840).
+- Java's lone append took 1.2 ms more than Rust's, against 1. A change since has been timed only on busy cores. A frozen node holds a thin client's reader for 15 s. The clients have 1,300 and 1,700 lines, against 1,000.
+
+### Not begun
+
+- Topics that stay in their region.
 
 ### Tests
 
-- BUG-4320 has no test, since its seed no longer shows it. The planted bugs 3744, 4341, 4343, 4380, 4400, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
-- **Two checks of the seeds are weaker than they were.** `share_an_age` no longer awaits its answer, so a change that is logged late proves nothing: time it from the commit. The check of `status` lets it omit an added lane for ever: excuse that only until the region's split.
+- The planted bugs 810, 811, 3744, 4551, 4341, 4343, 4380, 4400, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
-- The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so. The race is old, but 721 may have made it likelier: pings can now be 0.75 s apart, and `View::connect` should clear `pinged`.
+- The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so.
 - The rigs of `testing/reproductions` are still separate copies. The audit, its drills and the reproductions run with 16 lanes, and not the default.
 - These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
 
