@@ -38,6 +38,17 @@ Java's own body stream has no timeout for a read, so a frozen node would hold a 
 Java's lone append missed by 0.2 ms. Its first 2,500 are slow while the JIT warms up, and `HttpClient` hands each request among its pool's threads.
 Running those tasks in place took the median of the first 2,500 from 4.1 and 4.3 ms to 2.4 and 2.0, and of later ones from 2.2 and 1.9 to 1.7 and 1.9. Those runs were on busy cores, with a debug server.
 
+On the quiet machine, three runs each in turn, before that change and after it. The later commit also has other changes to the server, for which Go is the control.
+
+| | Appends a second | Reads a second | A lone append, p50 |
+|---|--:|--:|--:|
+| Go, before | 536,000 to 554,000 | 1.11 to 1.22 million | 0.83 to 0.89 ms |
+| Go, after | 570,000 to 599,000 | 1.10 to 1.18 million | 0.82 to 0.84 ms |
+| Java, before | 404,000 to 429,000 | 1.31 to 1.44 million | 1.18 to 1.33 ms |
+| Java, after | 441,000 to 469,000 | 1.48 to 1.73 million | 1.16 ms |
+
+So the miss was the neighbour's doing, and with idle cores the change gains under 0.2 ms.
+
 ## Size
 
 Go has about 1,300 lines and Java 1,700, with their comments. The aim was 1,000 each.

@@ -38,11 +38,15 @@ These are what the fixes leave:
 
 ### The fast path
 
-- **3 million a second has no margin on one machine** (703). It holds for 5 s at 220,000 a core and a p99 of 22 ms, against 250,000 and 12. The one run of 40 s fell behind. `trickle`, `light`, `many-nodes`, `hot-shard`, `guards` and `spikes` miss too. Much of PERFORMANCE.md still has 0.5.0's figures.
-- **On a disk that is too slow for all regions' entries, appends wait behind copies.** The design of [660](660-the-real-disk.md) was tried, and lost (702). Five minutes on a real disk with compaction, ten minutes of full load, and Kafka's port beside Kafka are unmeasured.
+- **3 million a second hold for minutes on a quiet host, at 210,000 to 221,000 a core and a p99 near 20 ms, against 250,000 and 12** (773). With TLS it is 200,000 and 27 or more. `main`, `light`, `trickle`, `many-nodes`, `guards` and `spikes` miss too, most of them narrowly.
+- **Falling behind feeds itself,** through checkpoints, sums of late pages and striping. The ten-minute run was up to 9 s behind for 70 s on a busy host, with two failovers. After two cores were taken for 5 s, p99 stayed at 37 to 61 ms.
+- **On ext4 with compaction, append p99 is 63 ms at 224,000 a second and 313 at 461,000, against 15.** The disk's own bandwidth varied threefold, and the cause is untraced. Compaction takes 3 to 5 cores there.
+- **Kafka's port took 120,000 a core in one run, where 0.5.0 took 150,000.** That may be a regression. It is 1.5 times Kafka's, against 2. `crowd` and `bulky` have not run through it.
+- A record of 48 KiB or more can still keep a far larger message in memory (BUG-4520). That fix's copy has not been timed in a catch-up. `polls` still misses, with an append p99 of 12 to 15 ms, and `narrow` has not been timed since 770.
+- **On a disk that is too slow for all regions' entries, appends wait behind copies.** The design of [660](660-the-real-disk.md) was tried, and lost (702).
 - Sends with no copy serve no client, no TLS link and no head's own records (700).
 - Packs, objects and bundles are sent uncompressed, and chunks under 400 bytes are not compressed. LZ4 takes the head's engine 420 ns for a JSON entry of 200 bytes (710). No test shows the LZ4 between regions by itself.
-- CUBIC and the exemption from striping have not run between separate machines, and Reno has not run at all. A path under 1 ms whose connections are capped above 128 MB/s gets one connection's worth ([650](650-sockets-on-short-paths.md)).
+- Reno has not run. A path under 1 ms whose connections are capped above 128 MB/s gets one connection's worth ([650](650-sockets-on-short-paths.md)).
 - Writing in place has not been timed on NVMe, nor in the main job on a real disk with records of 64 KiB or more ([656](656-writing-the-log-in-place.md)).
 - A read's own pages get no derived sums, and pin whole records while their reader stalls. No test moves a striped connection between threads ([653](653-pages-as-slices.md), [654](654-heavy-readers-move.md)).
 
@@ -63,10 +67,12 @@ These are what the fixes leave:
 
 - **`catch-up` has stalled for 0.5 to 0.9 s with 16 lanes since nodes got weights, and that regression is not fixed.** Two quiet runs since had 116 and 324 ms. Probably admission speeds up at the end, past what the hottest reader can take (800).
 - **One reader stopped for 3 s in a catch-up, once,** in a run with experimental windows (BUG-4552). It is not traced.
-- **30 million take 5.3 to 5.7 s, against 5.** The limits are the first second, each node's one bulk thread, and tmpfs (800). A second bulk thread is in that entry's apparatus, untimed.
+- **30 million take 5.3 to 6.1 s, against 5,** and the slowest run was on the newest code. The limits are the first second, each node's one bulk thread, and tmpfs (800). A second bulk thread is in that entry's apparatus, untimed.
 - `catch-up-long` took 3.1 s, against 2.5, with a stall of 766 ms, before BUG-4551's fix. Over a round trip of 1.5 s, the first entry comes after 3.5 round trips. `hot-shard` misses only in its first second.
-- **With one lane for each node, weights may never rest.** A region that is over half full has no room for a half-speed node's seats: one script had a p99 of 1.1 s, and 13 moves in 25 s (725). It has no test.
-- Nothing here has run on separate machines. Long links do not use eight connections from their first byte, and larger admissions have no test.
+- **3 million did not hold on 81 shared VMs** (790). Their hosts withheld 0.6 of four cores on average, and the bare control was seconds late too, so the runs cannot show whether this code is worse than the prototype that held it.
+  2 million held for five minutes, with p99s of 367 ms and 4.3 s. Every target of latency was missed, but for local delivery in a heal. Those runs had two lanes a node and a change to links that was then reverted, and lacked 791's last rule.
+- The hottest shard's reader stays behind once it lags (BUG-4541). 31 million took 13 s to heal there: the two hottest streams each cross one pair, one of them paced at about 55 MB/s.
+- **Weights do not rest** on hosts whose noise moves: 243 moves in five minutes. In a simulated region with no room, one case has had a remote p99 of 9.1 s since 791, and had 1.1 before.
 - Ejection for long round trips and slow links stays, since ten fault tests fail without it. A weak node is tried again every 5 to 40 minutes, which can cost seconds of lag.
 
 ### Lanes that split
@@ -80,23 +86,28 @@ These are what the fixes leave:
 
 ### The bucket and full disks
 
-- **Not built:** a topic's retention in bytes. Kafka's commits and heartbeats can still wait behind a replay. Deleted topics keep memory, and thousands of retentions take an idle core.
+- **Not built:** a topic's retention in bytes. Deleted topics keep memory, and thousands of retentions take an idle core.
 - **Erasure is new** (830). Each purge rewrites every file of every node, and a later order begins it again. It has not been timed on a large disk or under load. Objects before an accepted loss wait for retention.
-  An atomic entry's other shards are named only if the entries can still be read. Versioned buckets are detected only in a mock. Python and HTTP have no call for it.
+  An atomic entry's other shards are named only if the entries can still be read. Python and HTTP have no call for it.
+  **From reading, an erased atomic entry could be sent again, empty, after two overrules.** The command can name a deleted topic's shards as keeping entries, though that topic is erased too. 850 lists what no independent test has judged.
 - Dead entries under half of an object stay, and superseded objects that were copied to a new bucket are never deleted.
-- A Kafka replay of many partitions downloads 2.1 to 2.2 times what it consumes, against 2 (690). Replays were timed only in debug builds. The choice of queue for the bucket's reads has no test.
+- A Kafka commit still waits up to 10 s for a lane that is down, and a new coordinator waits for the bucket if the groups' log is evicted. No test has a provisional commit meet a failover, an overrule, a restore or a filtered consumer (821).
+- A Kafka replay of many partitions downloads 2.1 to 2.2 times what it consumes, against 2 (690). One of 1,024 partitions downloaded 4.1 times. Replays were timed only in debug builds. The choice of queue for the bucket's reads has no test.
 - A search for an offset can still ask the bucket for what the disks have. BUG-3972 remains for a bucket that refuses only writes. Kafka's search by time reads from the first record without a bucket, in older topics, after a restore, and after one timestamp far in the future.
 - **Rewriting objects is new, and a seed has already found a loss in it** (BUG-4486). An object that overlaps a repair keeps its dead entries, unless they are erased.
 - The seeds of `lifetimes` judge O3 and O18, and O1 only in part.
 - BUG-3853 stays, since obeying a deletion ahead of its backlog would break K7. The eighth that bounds a small region's effect on shares is a judgment (740).
 
-### HTTP, Java and Go
+### HTTP, Java, Go and Kafka's tools
 
 - **There is no index by key.** `latest` scans back on the engine's thread, and fails after 512 MiB. After a lull it can read much of the burst before it (811).
 - A page that ends by its size is not marked as the end, so its cursor joins the subscription up to 2 s late (812). 5,000 quiet followers cost 15% of a core, and thousands that stop reading delay their token's other streams by a minute. Their memory was measured without TLS.
 - The command line's `append` takes one key. No test moves a loaded connection between HTTP's threads.
 - **A thin client's batch spends an idempotency key on each lane,** and a token has 13,000 a second. Many small clients of one token, or many lanes, will meet that (840).
-- Java's lone append took 1.2 ms more than Rust's, against 1. A change since has been timed only on busy cores. A frozen node holds a thin client's reader for 15 s. The clients have 1,300 and 1,700 lines, against 1,000.
+- A frozen node holds a thin client's reader for 15 s. The clients have 1,300 and 1,700 lines, against 1,000. A lone append from Java has a p99 of 6 ms.
+- A filtered read refuses 0.6.0's Kafka records too, since the SDK's `RichEntry` has the same stored form. An atomic append that 0.6.0 decided and this release finishes has only a unit test (BUG-4640).
+- **Seven tests of Kafka's clients' own suites fail for no excused reason:** franz-go's two with records over 1 MiB, kafka-python's `DescribeQuorum`, librdkafka's 0052, and kafka-go's three on SCRAM and quotas. The suites and frameworks are not in CI.
+- `LogAppendTime` acknowledgements give no time, and `retention.bytes` takes only -1. A Kafka client sits out its last `throttle_time_ms` after its quota is lifted.
 
 ### Not begun
 
@@ -104,10 +115,12 @@ These are what the fixes leave:
 
 ### Tests
 
-- The planted bugs 810, 811, 3744, 4551, 4341, 4343, 4380, 4400, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
+- The planted bugs 810, 811, 3744, 4520, 4540, 4551, 4341, 4343, 4380, 4400, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
 - The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so.
-- The rigs of `testing/reproductions` are still separate copies. The audit, its drills and the reproductions run with 16 lanes, and not the default.
+- **Nine nightly reproductions did not end as listed, on an overloaded machine** (860). BUG-3634's showed orders invoiced twice, once, and BUG-3587's showed on both rigs. Neither is traced. About 90 of the 300 cases have not run on the shared rigs.
+- The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
+- `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. `deploy/package` has not run with release builds. The audit, its drills and the reproductions run with 16 lanes, and not the default.
 - These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
 
 ## From 0.5.0 to 0.6.0
