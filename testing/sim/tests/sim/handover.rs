@@ -938,3 +938,27 @@ fn a_loss_in_the_parent_after_the_split_fails_no_reader_of_a_shard_that_has_left
         });
     }
 }
+
+/// BUG-4660. The count begins before its client has any routes. The world checks it against the true logs.
+#[test]
+fn a_count_includes_a_lane_that_its_client_hears_of_meanwhile() {
+    let mut world = World::healthy(shape(&[3, 3]));
+    let writer = world.new_session(EAST);
+    let append = |world: &mut World| {
+        let id = world.append(writer, &[MOVED]);
+        world.await_append(id).unwrap();
+        id
+    };
+    append(&mut world);
+    grow(&mut world, 3);
+    append(&mut world);
+    let last = append(&mut world);
+    assert_eq!(world.acknowledged_stamp(last).map(Stamp::lane), Some(CHILD));
+    world.run_for(SECOND);
+    for region in [EAST, WEST] {
+        let session = world.new_session(region);
+        world.count_before(session, last);
+        assert!(world.unfinished_operation().is_some_and(|it| it.contains("counting")));
+        world.outwait(|world| world.unfinished_operation());
+    }
+}

@@ -1,10 +1,10 @@
 //! Counting shards' entries up to a place. Each lane's head begins a [`Counting`], and reads finish it if need be.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sennit_wire::{
     Counting, Lane, MAX_COUNTED_SHARDS, Origin, PerOrigin, Position, Read, ReadAnswer, Request, Response,
-    Selection, Shard, Stamp, Stream, StreamState, Uncountable,
+    Selection, Shard, Splits, Stamp, Stream, StreamState, Uncountable,
 };
 
 use super::failures::{damaged, forbidden};
@@ -56,8 +56,11 @@ pub struct CountEntries {
     before: Option<Lane>,
     finds_following: bool,
     counted: Vec<Counted>,
-    /// None until the first poll.
-    unsent: Option<VecDeque<Question>>,
+    /// The splits that the questions allow for. None until the first poll.
+    splits: Option<Splits>,
+    /// The rows and streams that have a question.
+    planned: BTreeSet<(usize, Stream)>,
+    unsent: VecDeque<Question>,
     asked: Vec<(CallId, Question)>,
     unfinished: VecDeque<Scan>,
     scans: Vec<(CallId, Scan)>,
@@ -87,6 +90,8 @@ impl CountEntries {
             before: None,
             finds_following: false,
             counted,
+            splits: None,
+            planned: BTreeSet::new(),
             unsent,
             asked,
             unfinished,
@@ -109,7 +114,12 @@ impl CountEntries {
         Self { before: Some(lane), ..self }
     }
 
-    fn questions(&self, ctx: &OpContext) -> Result<VecDeque<Question>, ReadError> {
+    /// Adds the questions that the layout calls for. X4: a client may hear of a split only with the first answers.
+    fn plan(&mut self, ctx: &OpContext) -> Result<(), ReadError> {
+        if self.splits.as_ref() == Some(ctx.view.layout.splits()) {
+            return Ok(());
+        }
+        let is_first = self.splits.replace(ctx.view.layout.splits().clone()).is_none();
         let mut groups = BTreeMap::<(Stream, Stamp), Vec<usize>>::new();
         for (row, (shard, place)) in self.wanted.iter().enumerate() {
             ctx.view.layout.check_entry(*shard, &[])?;
@@ -119,17 +129,18 @@ impl CountEntries {
                 {
                     // X2: a stream that begins beyond the place may never reach it here.
                     let has_begun = ctx.view.layout.first_epoch(stream) <= Some(place[origin].epoch());
-                    groups
-                        .entry((stream, if has_begun { place[origin] } else { Stamp::ZERO }))
-                        .or_default()
-                        .push(row);
+                    if (has_begun || is_first) && self.planned.insert((row, stream)) {
+                        let at = if has_begun { place[origin] } else { Stamp::ZERO };
+                        groups.entry((stream, at)).or_default().push(row);
+                    }
                 }
             }
         }
         let questions = groups.iter().flat_map(|(&(stream, at), rows)| {
             rows.chunks(MAX_COUNTED_SHARDS).map(move |rows| Question { stream, at, rows: rows.into() })
         });
-        Ok(questions.collect())
+        self.unsent.extend(questions);
+        Ok(())
     }
 
     /// Returns the scan if it has more to read. Otherwise it is added to the counts of the shard's other streams.
@@ -252,14 +263,14 @@ impl CountEntries {
         if let Some(outage) = ctx.view.outage {
             return Err(outage.into());
         }
-        let mut unsent = self.unsent.take().map_or_else(|| self.questions(ctx), Ok)?;
+        self.plan(ctx)?;
         self.take_answers(ctx)?;
         self.take_pages(ctx)?;
         while self.asked.len() + self.scans.len() < MAX_CALLS {
             if let Some(scan) = self.unfinished.pop_front() {
                 let call = ctx.add_cursor(scan.stream.lane);
                 self.read(ctx, call, scan, 1);
-            } else if let Some(question @ Question { stream, at, .. }) = unsent.pop_front() {
+            } else if let Some(question @ Question { stream, at, .. }) = self.unsent.pop_front() {
                 let shards = question.rows.iter().map(|row| self.wanted[*row].0).collect();
                 let at = sennit_wire::CountAt { at, finds_following: self.finds_following };
                 let call = ctx.ask(Target::Head(stream.lane), |id| Request::Count { id, stream, shards, at });
@@ -268,7 +279,6 @@ impl CountEntries {
                 break;
             }
         }
-        self.unsent = Some(unsent);
         Ok((self.asked.is_empty() && self.scans.is_empty()).then(|| std::mem::take(&mut self.counted)))
     }
 }
