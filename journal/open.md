@@ -77,6 +77,7 @@ These are what the fixes leave:
 
 ### Lanes that split
 
+- A count's answer names no fence, so `offset_of_run` relies on a split's routes arriving before the receipt. That holds on one connection, by reading (BUG-4660).
 - Growth splits the largest lane, and not the busiest, so it cannot isolate a hot shard. Undated keys and writers' names stay on the founding lanes. Reads to the end, counts and trims need the parent to serve (670, 680).
 - A lane that is placed but not yet split into, and loses every disk, waits for an overrule though it never had an entry. The seeds leave it one disk.
 - A node that alone committed a split before an overrule of the epoch lane may tell clients of it. The arm of `Pass::take_answers` that BUG-4445 added has no test.
@@ -118,7 +119,7 @@ These are what the fixes leave:
 - The planted bugs 810, 811, 3744, 4520, 4540, 4551, 4341, 4343, 4380, 4400, 4410 to 4412 and 4435 to 4439 have not run, so some new tests were never seen to fail. Nor have the 109 that moved, and 18 bugs have only seeds (750).
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
 - The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so.
-- **Nine nightly reproductions did not end as listed, on an overloaded machine** (860). BUG-3634's showed orders invoiced twice, once, and BUG-3587's showed on both rigs. Neither is traced. About 90 of the 300 cases have not run on the shared rigs.
+- **Nine nightly reproductions did not end as listed, on an overloaded machine** (860). BUG-3634's showed orders invoiced twice, once, and BUG-3587's showed on both rigs. Neither is traced. Both then failed with a wheel that was older than the server, and passed once with a matching one, on cores of their own. About 90 of the 300 cases have not run on the shared rigs.
 - The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
 - `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. `deploy/package` has not run with release builds. The audit, its drills and the reproductions run with 16 lanes, and not the default.
 - These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
