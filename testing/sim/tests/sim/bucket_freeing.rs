@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::{Retain, Start, Topic, Until};
 use sennit_sim::{ObjectHarm, Process, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin};
+use sennit_wire::{AdminCommand, Lane, Origin, Stream};
 
 use crate::bucket_reads::{count, fill, run};
 
@@ -226,5 +226,31 @@ fn objects_outlive_a_rewrite_that_the_bucket_loses() {
     rig.world.harm_object(&rewrite, ObjectHarm::Delete);
     rig.await_freeing();
     rig.world.run_for(10 * SECOND);
+    rig.finish();
+}
+
+/// BUG-4670. Until a manifest names a rewrite, its loss looks like a rollback (O9), so `status` must show that something waits.
+#[test]
+fn a_rewrite_that_is_lost_while_no_lag_shows_does_not_stop_uploads() {
+    let mut rig = Rig::new(&[3], Retain::Default).filled();
+    let latest = |world: &World| {
+        let stream = Stream { lane: Lane(0), origin: EAST };
+        let store = world.server(world.replicas(EAST, stream.lane)[0]).unwrap().store();
+        *store.archive(stream).unwrap().latest().unwrap()
+    };
+    let (before, newest) = (rig.world.paths_of(EAST), latest(&rig.world));
+    rig.delete_people();
+    let world = &mut rig.world;
+    world.run_until("the commit of a rewrite", |world| latest(world).first < newest.first);
+    let name = format!("{}-{}.", latest(world).last(), latest(world).first);
+    let mut paths = objects(world, EAST).into_iter().map(|(path, _)| path);
+    let path = paths.find(|it| it.contains(&name) && !before.contains(it)).unwrap();
+    world.run_until("no lag", |world| lag(world).is_zero());
+    world.allow_losses();
+    world.harm_object(&path, ObjectHarm::Delete);
+    let session = world.new_session(EAST);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(30 * SECOND);
+    assert_eq!((world.status().problems, lag(world)), (vec![], Duration::ZERO));
     rig.finish();
 }

@@ -118,6 +118,8 @@ struct Publisher {
     /// What the published manifest is as of, and when it was in the bucket.
     written: Option<(Position, Time)>,
     spot_check: SpotCheck,
+    /// How many rewritten objects have been committed.
+    rewrites: u64,
 }
 
 #[derive(Default)]
@@ -130,6 +132,7 @@ struct Published {
     settings_revision: u64,
     closed: EpochVector,
     freed: Freed,
+    rewrites: u64,
     ends_knock: bool,
     began: Time,
 }
@@ -195,7 +198,15 @@ impl Archivist {
                     .then_some(ctx.now))
         };
         let regions = (self.publisher.published.regions != Regions::now(ctx)).then_some(ctx.now);
-        self.streams.values().map(since).chain(self.publisher.waiting_since).chain([regions]).flatten().min()
+        let others = [regions, self.has_unnamed_rewrite().then_some(ctx.now)];
+        self.streams.values().map(since).chain(self.publisher.waiting_since).chain(others).flatten().min()
+    }
+
+    /// O9: until a manifest names a rewrite, a bucket that loses it looks like an old copy. So that shows as a lag, though
+    /// as none that grows, since the backup lacks nothing.
+    fn has_unnamed_rewrite(&self) -> bool {
+        self.publisher.rewrites != self.publisher.published.rewrites
+            || self.streams.values().any(|it| it.rewrite.is_some())
     }
 
     pub fn tick(
@@ -222,11 +233,13 @@ impl Archivist {
             let is_overtaken = trimmed
                 > ctx.store.archived(uploads.stream).max(self.publisher.trimmed(uploads.stream.origin));
             let overtaken = uploads.waiting_since.filter(|_| is_overtaken);
+            let had_rewrite = uploads.rewrite.is_some();
             let unpublished = &mut self.publisher.waiting_since[0];
             *unpublished = [uploads.commit(ctx, log, builder, &mut self.reclaimer), overtaken, *unpublished]
                 .into_iter()
                 .flatten()
                 .min();
+            self.publisher.rewrites += u64::from(had_rewrite && uploads.rewrite.is_none());
             uploads.take_rewrite(ctx, builder, &mut self.reclaimer);
             uploads.tick(ctx, log, builder);
             if ctx.store.options().retain_bytes.is_some() {
@@ -444,7 +457,7 @@ impl StreamUploads {
         self.stage = ArchiveStage::Checking { upload, ticket: None, since: ctx.now, poll };
     }
 
-    /// The backup needs none of it, so nothing waits for the manifest that names it.
+    /// The backup needs none of it, so the manifest that names it is not hastened.
     fn commit_rewrite(
         &mut self,
         ctx: &NodeContext,
@@ -756,6 +769,7 @@ impl Publisher {
                 settings_revision,
                 closed,
                 freed,
+                rewrites: self.rewrites,
                 ends_knock,
                 began: ctx.now,
             },
