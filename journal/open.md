@@ -94,6 +94,7 @@ These are what the fixes leave:
 - Dead entries under half of an object stay, and superseded objects that were copied to a new bucket are never deleted.
 - A Kafka commit still waits up to 10 s for a lane that is down, and a new coordinator waits for the bucket if the groups' log is evicted. No test has a provisional commit meet a failover, an overrule, a restore or a filtered consumer (821).
 - A Kafka replay of many partitions downloads 2.1 to 2.2 times what it consumes, against 2 (690). One of 1,024 partitions downloaded 4.1 times. Replays were timed only in debug builds. The choice of queue for the bucket's reads has no test.
+- A rewritten object that is lost before a manifest names it stops uploads until `mark-bucket`, though the objects that it replaces are still there. BUG-4670's fix only makes `status` show a lag in that window.
 - A search for an offset can still ask the bucket for what the disks have. BUG-3972 remains for a bucket that refuses only writes. Kafka's search by time reads from the first record without a bucket, in older topics, after a restore, and after one timestamp far in the future.
 - **Rewriting objects is new, and a seed has already found a loss in it** (BUG-4486). An object that overlaps a repair keeps its dead entries, unless they are erased.
 - The seeds of `lifetimes` judge O3 and O18, and O1 only in part.
