@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sennit::{Client, ClientOptions, ConnectError, Rejection};
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
-use crate::has_files_to_spare;
+use crate::descriptors::{has_files_to_spare, has_lacked_files_since};
 use crate::host::{Credentials, Fingerprint, Host};
 
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,9 +57,10 @@ impl Clients {
     /// descriptors. It returns only if the node asks for no tokens.
     pub async fn close_revoked(&self) {
         while self.host.requires_tokens() {
+            let began = Instant::now();
             sleep(REVOCATION_INTERVAL).await;
             self.clients.lock().retain(|token, _| self.host.is_valid(token));
-            if !has_files_to_spare() {
+            if has_lacked_files_since(began) {
                 self.clients.lock().retain(|_, cell| !cell.get().is_some_and(Client::is_unused));
             }
         }

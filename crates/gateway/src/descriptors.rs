@@ -15,6 +15,8 @@ const MAX_RESERVED_FILES: u64 = 4096;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+static LAST_SHORTAGE: Mutex<Option<Instant>> = Mutex::new(None);
+
 /// How many files the process may open. Each port takes a fixed share of them.
 pub fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
@@ -32,6 +34,7 @@ pub fn has_files_to_spare() -> bool {
     if lowest_free.is_ok_and(|file| (file.as_raw_fd() as u64) < first_reserved) {
         return true;
     }
+    *LAST_SHORTAGE.lock() = Some(Instant::now());
     let mut warned = WARNED.lock();
     if warned.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
         *warned = Some(Instant::now());
@@ -41,4 +44,10 @@ pub fn has_files_to_spare() -> bool {
         );
     }
     false
+}
+
+/// Whether files are short, or have been since this time. A caller that is turned away gives back those that it had taken,
+/// so the shortage may last only while it connects.
+pub fn has_lacked_files_since(time: Instant) -> bool {
+    !has_files_to_spare() || LAST_SHORTAGE.lock().is_some_and(|at| at >= time)
 }
