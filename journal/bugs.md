@@ -613,6 +613,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4650](bug-4650-a-seed-destroyed-every-copy-of-three-records.md) | test | fixed | A seed destroyed every copy of three records, and expected no loss |
 | [4660](bug-4660-a-count-left-out-a-lane-that-it-heard-of-late.md) | medium | fixed | A count left out a lane that its client heard of late |
 | [4670](bug-4670-status-showed-no-lag-while-no-manifest-named-a-rewrite.md) | medium | fixed | Status showed no lag while no manifest named a rewrite |
+| [4680](bug-4680-idle-clients-kept-the-files-that-a-new-token-needed.md) | low | fixed | Idle clients kept the files that a new token needed |
 
 <!-- end -->
 
