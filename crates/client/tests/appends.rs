@@ -257,7 +257,9 @@ fn a_node_that_is_far_behind_gets_one_atomic_append_at_a_time_until_it_catches_u
     };
     assert_eq!([round_trip(20), round_trip(20)], [20, 20]);
     assert_eq!((0..12).map(|_| round_trip(200)).min(), Some(1));
-    assert!((0..15).map(|_| round_trip(0)).max() > Some(20));
+    // BUG-4532: it grows by half an append in a round trip, and then by a sixteenth.
+    let regrowth = Vec::from_iter((0..35).map(|_| round_trip(0)));
+    assert!(regrowth.is_sorted() && (6..=10).contains(&regrowth[14]) && regrowth[34] > 20, "{regrowth:?}");
 }
 
 #[test]
