@@ -123,7 +123,7 @@ These are what the fixes leave:
 - **Nine nightly reproductions did not end as listed, on an overloaded machine** (860). BUG-3634's showed orders invoiced twice, once, and BUG-3587's showed on both rigs. Neither is traced. Both then failed with a wheel that was older than the server, and passed once with a matching one, on cores of their own. About 90 of the 300 cases have not run on the shared rigs.
 - **`s3_lets_a_split_outlast_the_disks` timed out in CI again,** at a load average of 150. Its logs show steady progress, with stalls of 2 to 8 s for room on the disks. It took 41 s in all with fewer neighbours, so CI now gives it fewer. Nobody has compared its time with 0.6.0's.
 - **Two tests were replaced after they failed in CI.** BUG-4532's fix made a cut window regrow in about 30 round trips, where its test demanded 15; the test now bounds the slower pace on both sides. That cautious step never ends.
-  The test of `max.message.bytes` assumed that every broker hears of a change before its answer. It now waits for each, with a batch that cannot be stored.
+  The test of `max.message.bytes` found BUG-4681. It had demanded that every broker obey at once, and now allows 5 s. Only producers make a broker look configs up again, so a consumer's codec can stay old.
 - The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
 - `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. `deploy/package` has not run with release builds. The audit, its drills and the reproductions run with 16 lanes, and not the default.
 - These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.

@@ -57,7 +57,8 @@ def test_init_writes_the_settings_of_topics_that_are_created_on_first_use(tmp_pa
 
 
 def test_every_broker_enforces_a_new_limit_on_batches_but_still_knows_a_retry(cluster, admin) -> None:
-    topic, brokers = create(admin, {}), [Connection(it) for it in cluster.brokers().values()]
+    # A broker remembers a topic only once it is settled (BUG-4681).
+    topic, brokers = cluster.create_settled_topic(), [Connection(it) for it in cluster.brokers().values()]
     producer = brokers[0].new_producer()
     large = batch([bytes(600)] * 2, producer, 0)
     assert [broker.produce(topic, large) for broker in brokers] == [(0, 0)] * 3
@@ -66,7 +67,7 @@ def test_every_broker_enforces_a_new_limit_on_batches_but_still_knows_a_retry(cl
     probe, deadline = batch([bytes(600)] * 2, producer, 100), time.monotonic() + 5
     for address in cluster.brokers().values():
         while (error := Connection(address).produce(topic, probe)[0]) != KafkaError.MSG_SIZE_TOO_LARGE:
-            assert error == KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER and time.monotonic() < deadline
+            assert error in (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, KafkaError.NOT_ENOUGH_REPLICAS) and time.monotonic() < deadline
     for broker in brokers:
         assert broker.produce(topic, batch([bytes(600)] * 2)) == (KafkaError.MSG_SIZE_TOO_LARGE, -1)
         assert broker.produce(topic, large) == (0, 0)

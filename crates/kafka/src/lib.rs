@@ -40,6 +40,7 @@ mod batch;
 mod bounds;
 mod broker;
 mod compression;
+mod config_refresh;
 mod connection;
 mod contact;
 mod cursor;
