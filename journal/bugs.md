@@ -614,6 +614,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4660](bug-4660-a-count-left-out-a-lane-that-it-heard-of-late.md) | medium | fixed | A count left out a lane that its client heard of late |
 | [4670](bug-4670-status-showed-no-lag-while-no-manifest-named-a-rewrite.md) | medium | fixed | Status showed no lag while no manifest named a rewrite |
 | [4680](bug-4680-idle-clients-kept-the-files-that-a-new-token-needed.md) | low | fixed | Idle clients kept the files that a new token needed |
+| [4681](bug-4681-a-broker-kept-a-topics-old-configs.md) | low | fixed | A broker kept a topic's old configs |
 
 <!-- end -->
 
