@@ -8,10 +8,9 @@ import json
 import re
 import shutil
 import signal
-import subprocess
 import time
 
-from cluster import NUMBERED, OTHER, PORT, REGIONS, Broken, Cluster, brief, entry_of, need, until
+from cluster import NUMBERED, OTHER, REGIONS, Broken, Cluster, brief, entry_of, need, until
 from contents import EVERY_SHARD, GROUPS, KEYS, kept, list_topics, on, shard_for, shards_of
 
 
@@ -214,25 +213,7 @@ class Checker:
 
     def run_restore(self, top, bucket, name):
         """Makes the cluster `name`, and returns whether that worked."""
-        for region in REGIONS:
-            (top / f"{name}-{region}").mkdir()
-        sites = [f"{region}=127.0.0.1:{PORT + 28 + n}" for n, region in enumerate(REGIONS)]
-        made = subprocess.run(
-            [
-                self.program,
-                "restore",
-                "--dir",
-                top / name,
-                "--from",
-                top / bucket,
-                "--bucket",
-                top / f"{name}-{{region}}",
-                *sites,
-            ],
-            capture_output=True,
-            text=True,
-            timeout=300,
-        )
+        made = Cluster(self.program, top, name).restore(bucket, REGIONS)
         self.same("restore", made.stderr[-290:] if made.returncode else "success", "success")
         return made.returncode == 0
 

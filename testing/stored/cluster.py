@@ -94,13 +94,33 @@ class Cluster:
 
     def configure(self, settings):
         """Gives the nodes of a `dev` cluster new [storage] and [tuning] tables. It restarts them, since `dev` would drop the edits."""
-        configs = sorted(self.dir.glob("*/node.toml"))
-        for config in configs:
-            self.out(None, "fault", "kill", config.parent.name)
-            config.write_text(re.split(r"\[storage]|\[tuning]", config.read_text())[0] + settings)
-        for config in configs:
-            self.out(None, "fault", "restart", config.parent.name)
+        names = [node["name"] for nodes in self.regions().values() for node in nodes]
+        for name in names:
+            self.out(None, "fault", "kill", name)
+        self.configure_stopped(settings)
+        for name in names:
+            self.out(None, "fault", "restart", name)
         self.healthy()
+
+    def configure_stopped(self, settings: str) -> None:
+        for region, nodes in self.regions().items():
+            for node in nodes:
+                config = self.dir / node["name"] / "node.toml"
+                config.write_text(self.with_min_replicas(region, re.split(r"\[storage]|\[tuning]", config.read_text())[0] + settings))
+
+    def with_min_replicas(self, region: str, config: str) -> str:
+        """A region of one node must choose to keep one copy."""
+        if len(self.nodes(region)) > 1 or "min_replicas" in config:
+            return config
+        return (config if "[tuning]" in config else f"{config}\n[tuning]\n").replace("[tuning]", "[tuning]\nmin_replicas = 1")
+
+    def restore(self, bucket: str, regions: list[str]) -> subprocess.CompletedProcess[str]:
+        """Makes the cluster from a bucket, with one node and a new bucket in each region."""
+        for region in regions:
+            (self.top / f"{self.dir.name}-{region}").mkdir()
+        sites = [f"{region}=127.0.0.1:{PORT + 28 + n}" for n, region in enumerate(regions)]
+        flags = ["--dir", self.dir, "--from", self.top / bucket, "--bucket", self.top / f"{self.dir.name}-{{region}}"]
+        return subprocess.run([self.program, "restore", *flags, *sites], capture_output=True, text=True, timeout=300)
 
     def take_ports(self):
         file = self.dir / "cluster.toml"
@@ -113,8 +133,7 @@ class Cluster:
         for node in self.nodes(region):
             config = self.dir / node["name"] / "node.toml"
             rest = re.sub(r"(?m)^(\[dial]|(http_listen|kafka_listen|listen|dev_socket|\w+-\d) = .*)\n", "", config.read_text())
-            if len(self.nodes(region)) == 1 and "min_replicas" not in rest:  # the upgrade step for a region of one node
-                rest = (rest if "[tuning]" in rest else f"{rest}\n[tuning]\n").replace("[tuning]", "[tuning]\nmin_replicas = 1")
+            rest = self.with_min_replicas(region, rest)
             if "kafka" in node:
                 rest = f'kafka_listen = "{node["kafka"]}"\n{rest}'
             dial = [f'{it["name"]} = "127.0.0.1:{DEAD_PORT}"\n' for it in self.nodes(OTHER[region])] if apart else []
@@ -241,8 +260,9 @@ class Cluster:
         return {"shards": shards, "text": file.read_text().strip(), "had": [it["stamp"] for it in had]}
 
     def exchange(self, shards):
-        """Returns once each region has all of the other's entries."""
-        for region in REGIONS:
+        """Returns once each region has all of the others' entries."""
+        for region in self.regions():
             file = self.file()
             self.read(region, shards, "--from", "oldest", "--context", file)
-            self.read(OTHER[region], ["0"], "--context", file)
+            for other in self.regions().keys() - {region}:
+                self.read(other, ["0"], "--context", file)

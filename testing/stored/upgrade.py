@@ -1,24 +1,33 @@
 """An upgrade from the last release, a region at a time by stop and start, with appends in every region throughout.
 
-Each region also has a Kafka group, whose member must keep its generation and its place.
+Each region also has a bucket, an idempotent Kafka producer, a native group, and a Kafka group whose member must keep its
+generation and its place. Nothing may be lost, repeated or misordered, in any region or in a restore from the bucket.
 """
 
 import http.client
 import json
 import signal
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import NUMBERED, Cluster, need, until
-from kafka_calls import Member
+from cluster import BUCKET, NUMBERED, Cluster, need, until
+from kafka_calls import Broker, Member
+from wire import batch, record_fields
 
 REGIONS = ["east", "central", "far"]
 SHARDS = ["0", "1,2", "3", "4,7"]
+BATCH_RECORDS = 10
+# Kafka's errors for no leader, another leader, a timeout, and too few replicas.
+RETRIABLE = {5, 6, 7, 19, 20}
 
 
 class Writer:
-    """Appends over HTTP, which no upgrade changes. It retries each entry under its key until it is acknowledged."""
+    """Appends over HTTP, which no upgrade changes. It retries each entry under its key until it is acknowledged.
+
+    Each entry follows the one before it, by its context.
+    """
 
     def __init__(self, cluster, region):
         self.c, self.region, self.acknowledged = cluster, region, []
@@ -38,9 +47,42 @@ class Writer:
         while not stop.is_set():
             count = len(self.acknowledged)
             key, data = self.post("/v1/keys")["key"], f"{self.region} {count}"
-            answer = self.post("/v1/append", data.encode(), headers={"Idempotency-Key": key}, shards=SHARDS[count % len(SHARDS)])
+            query = {"shards": SHARDS[count % len(SHARDS)]} | ({"context": self.acknowledged[-1]["context"]} if count else {})
+            answer = self.post("/v1/append", data.encode(), headers={"Idempotency-Key": key}, **query)
             self.acknowledged.append({**answer, "data": data})
             time.sleep(0.005)
+
+
+class Producer:
+    """An idempotent Kafka producer, which keeps its id throughout. It sends each batch to one node after another until one answers."""
+
+    def __init__(self, cluster: Cluster, region: str) -> None:
+        self.c, self.region, self.node = cluster, region, 0
+        self.broker: Broker | None = Broker(cluster, region)
+        self.id = self.broker.new_producer()
+        # Each record's offset and value.
+        self.acknowledged: list[tuple[int, bytes]] = []
+
+    def attempt(self, values: list[bytes]) -> list[tuple[int, bytes]] | None:
+        try:
+            self.broker = self.broker or Broker(self.c, self.region, self.node)
+            error, offset = self.broker.produce("records", batch(values, self.id, len(self.acknowledged)))
+            need(error == 0 or error in RETRIABLE, f"{self.region} refused {values[0]!r} with error {error}")
+            if error == 0:
+                return list(enumerate(values, offset))
+        except (OSError, struct.error):
+            pass
+        self.broker, self.node = None, (self.node + 1) % len(self.c.nodes(self.region))
+        return None
+
+    def send(self) -> None:
+        values = [f"{self.region} {len(self.acknowledged) + n}".encode() for n in range(BATCH_RECORDS)]
+        self.acknowledged += until(lambda: self.attempt(values), f"{self.region}'s brokers to answer")
+
+    def run(self, stop: threading.Event) -> None:
+        while not stop.is_set():
+            self.send()
+            time.sleep(0.02)
 
 
 def check_split(c, upgraded):
@@ -63,32 +105,63 @@ def check_split(c, upgraded):
         print(f"  {said}")
 
 
+def check_entries(c: Cluster, region: str, writers: list[Writer], producers: list[Producer]) -> int:
+    """The region has what each client was told, once and in that client's order. Returns how many entries that is."""
+    got, records = c.read(region, NUMBERED), c.entries(region, "--topic", "records")
+    for writer in writers:
+        due = [(it["stamp"], it["data"]) for it in writer.acknowledged]
+        found = [(it["stamp"], it["data"]) for it in got if it["origin"] == writer.region]
+        need(found == due, f"{region} has {len(found)} entries of {writer.region}, which are not its {len(due)} in order")
+    for producer in producers:
+        sent = [value.decode() for _, value in producer.acknowledged]
+        stored = [it["data"] for it in records if it["origin"] == producer.region]
+        need(stored == sent, f"{region} has {len(stored)} records of {producer.region}, which are not its {len(sent)} in order")
+    return len(got) + len(records)
+
+
+def check_offsets(c: Cluster, producer: Producer) -> None:
+    stored = {offset: fields for offset, _time, fields in Broker(c, producer.region).records("records")}
+    for offset, value in producer.acknowledged:
+        need(stored.get(offset) == record_fields(value).hex(), f"{value!r} is not at {offset}, where it was acknowledged")
+
+
 def upgrade(top, old, new):
     stop = threading.Event()
-    with Cluster(old, top) as c, ThreadPoolExecutor() as pool:
-        c.dev("--regions", ",".join(REGIONS), "--nodes", 3, "--lanes", 4, "--shards", len(NUMBERED))
+    for region in REGIONS:
+        (top / f"bucket-{region}").mkdir()
+    with Cluster(old, top) as c, ThreadPoolExecutor(2 * len(REGIONS)) as pool:
+        c.dev("--regions", ",".join(REGIONS), "--nodes", 3, "--lanes", 4, "--shards", len(NUMBERED), "--bucket", BUCKET)
         c.stop()
-        c.take_ports()
+        c.configure_stopped('[tuning]\nupload_after = "2s"\n')
         nodes = {region: c.start_region(region) for region in REGIONS}
         c.healthy()
-        c.out("east", "topic", "create", "events", "--shards", 1)
+        for topic in ("records", "events"):
+            c.out("east", "topic", "create", topic, "--shards", 1)
         for number in range(5):
             c.out("east", "append", "--topic", "events", number)
         members = {region: Member(c, region, "events", 2) for region in REGIONS}
-        writers = [Writer(c, region) for region in REGIONS]
-        runs = [pool.submit(writer.run, stop) for writer in writers]
+        writers, producers = [Writer(c, region) for region in REGIONS], [Producer(c, region) for region in REGIONS]
+        runs = [pool.submit(it.run, stop) for it in (*writers, *producers)]
+        consumed = {region: [] for region in REGIONS}
+
+        def consume():
+            """A member of each region's native group runs to the end, with that region's present program."""
+            for region in REGIONS:
+                consumed[region] += c.entries(region, "--topic", "records", "--group", f"native-{region}")
 
         def progress():
-            goals = [(writer, len(writer.acknowledged) + 50) for writer in writers]
+            goals = [(it, len(it.acknowledged) + 50) for it in (*writers, *producers)]
             until(
                 lambda: any(it.done() for it in runs) or all(len(it.acknowledged) >= goal for it, goal in goals),
                 "appends in every region",
             )
             for run in filter(lambda it: it.done(), runs):
                 run.result()
+            consume()
 
         try:
             progress()
+            c.healthy()
             # One region is killed, so that the new program also recovers from the old one's crash.
             for region, how in zip(REGIONS, (signal.SIGTERM, signal.SIGKILL, signal.SIGTERM), strict=True):
                 print(f"upgrading {region}…", flush=True)
@@ -113,16 +186,23 @@ def upgrade(top, old, new):
         c.healthy()
         for region in REGIONS:
             members[region].check()
-            for writer in writers:
-                for last in writer.acknowledged[-len(SHARDS) :]:
-                    c.read(region, ["0"], "--context", c.file(last["context"]))
-            got = c.read(region, NUMBERED)
-            for writer in writers:
-                due = sorted((it["stamp"], it["data"]) for it in writer.acknowledged)
-                found = sorted((it["stamp"], it["data"]) for it in got if it["origin"] == writer.region)
-                need(found == due, f"{region} has {len(found)} entries of {writer.region}, which are not its {len(due)}")
-        print(f"every region has all {len(got)} entries, each once")
+        c.exchange([*NUMBERED, "records/0"])
+        consume()
+        for region, producer in zip(REGIONS, producers, strict=True):
+            count = check_entries(c, region, writers, producers)
+            check_offsets(c, producer)
+            need(consumed[region] == c.entries(region, "--topic", "records"), f"{region}'s native group skipped or repeated")
+        print(f"every region has all {count} entries, each once and in order")
 
+        c.uploaded()
         c.stop()
         refusal = Cluster(old, top).run(None, "node", "--config", c.dir / "east-1/node.toml").stderr.decode()
         need("the data folder has format version" in refusal, f"the old program should refuse an upgraded folder: {refusal}")
+
+    with Cluster(new, top, "restored") as c:
+        made = c.restore("bucket-central", REGIONS)
+        need(made.returncode == 0, f"the restore fails: {made.stderr[-400:]}")
+        c.start()
+        c.healthy()
+        check_entries(c, "central", writers, producers)
+        print("so has a restore from a bucket that both releases wrote")
