@@ -1,13 +1,23 @@
 """A region whose oldest entries are only in its bucket."""
 
+import hashlib
 import json
+import math
 import re
 import shutil
+from base64 import b85encode
 
 from cluster import BUCKET, NUMBERED, Cluster, brief, need, until
+from record import formats
 
-# Six times what the disk may keep.
-LINES = [f"entry {n} {'filler ' * 3000}".encode() for n in range(300)]
+
+def lines_at(store_format: int) -> list[bytes]:
+    """Six times what the disk may keep. From format 8 on, heads compress, so a filler repeats only far enough apart for xz to see it."""
+
+    def filler(n: int) -> bytes:
+        return b"filler " * 3000 if store_format < 8 else b85encode(hashlib.shake_128(bytes([n % 10])).digest(16_800))
+
+    return [b"entry %d %s" % (n, filler(n)) for n in range(300)]
 
 
 def record(top, first, second):
@@ -21,11 +31,11 @@ def record(top, first, second):
         c.program = second
         c.start()
         # A few at a time, because a node that is short of room compresses what it cannot evict yet.
-        answers = []
-        for start in range(0, len(LINES), 5):
-            answers += c.out("east", "append", "--shard", 0, "--json", input=b"\n".join(LINES[start : start + 5]) + b"\n").splitlines()
+        answers, lines = [], lines_at(min(formats(c)))
+        for start in range(0, len(lines), 5):
+            answers += c.out("east", "append", "--shard", 0, "--json", input=b"\n".join(lines[start : start + 5]) + b"\n").splitlines()
             c.uploaded()
-        until(lambda: count_on_disk(c) < len(LINES) / 2, "most entries to be evicted")
+        until(lambda: count_on_disk(c) < len(lines) / 2, "most entries to be evicted")
         c.kill_nodes()
         need(not list(c.dir.glob("*/data/*.pack")), "the entries were compressed, and so may not have been evicted")
     return [json.loads(line)["stamp"] for line in answers]
@@ -35,7 +45,7 @@ def count_on_disk(c):
     try:
         return len({it for file in c.dir.glob("*/data/*") for it in re.findall(rb"entry \d+ ", file.read_bytes())})
     except FileNotFoundError:
-        return len(LINES)
+        return math.inf
 
 
 def check(checker, top, stamps):
@@ -49,4 +59,4 @@ def check(checker, top, stamps):
         c.out(None, "admin", "set", "--bucket", top / "moved-{region}", "--copied")
         c.healthy()
         got = [(it["stamp"], it["data"]) for it in c.read("east", ["0"])]
-        checker.same("the evicted entries", got, list(zip(stamps, map(brief, LINES), strict=True)))
+        checker.same("the evicted entries", got, list(zip(stamps, map(brief, lines_at(min(checker.told["formats"]))), strict=True)))

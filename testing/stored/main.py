@@ -13,6 +13,7 @@ import brokers
 import evicted
 import record
 import reservation
+import reshaped
 from check import Checker
 from upgrade import upgrade
 
@@ -28,6 +29,8 @@ def make_recording(top, archive, first, second):
     }
     if min(told["main"]["formats"]) >= 6:
         told["brokers"] = brokers.record(top / "brokers", first, second)
+    if min(told["main"]["formats"]) >= 8:
+        told["reshaped"] = reshaped.record(top / "reshaped", first, second)
     (top / "told.json").write_text(json.dumps(told) + "\n")
     with lzma.open(archive, "w", preset=9 | lzma.PRESET_EXTREME) as file, tarfile.open(fileobj=file, mode="w") as tar:
         for path in sorted(top.rglob("*")):
@@ -45,6 +48,8 @@ def check_recording(top, archive, program):
     reservation.check(checker, top / "reservation", told["reservation"])
     if "brokers" in told:
         brokers.check(checker, top / "brokers", told["brokers"])
+    if "reshaped" in told:
+        reshaped.check(checker, top / "reshaped", told["reshaped"])
     checker.check(top / "main")
     print(f"{archive.name}: {checker.count} checks, {checker.failures} broken")
     sys.exit(checker.failures > 0)
