@@ -24,8 +24,8 @@ pub struct Flow {
     next: Choice,
     /// Flat out, an append that finds no room is kept, so that a slow lane is not dodged.
     is_next_chosen: bool,
-    /// For each lane, one of single-shard appends and one of atomic ones.
-    backlogs: Vec<[Backlog; 2]>,
+    /// For each lane.
+    backlogs: Vec<Backlog>,
     overdue: usize,
 }
 
@@ -81,8 +81,7 @@ impl Flow {
                     }
                     Ok(()) => {}
                     Err(NoRoom(lane)) => {
-                        let kind = usize::from(self.next.is_atomic());
-                        self.backlogs[usize::from(lane.0)][kind].push(due_us, &self.next);
+                        self.backlogs[usize::from(lane.0)].push(due_us, &self.next);
                         self.overdue += 1;
                     }
                 }
@@ -101,32 +100,31 @@ impl Flow {
         }
     }
 
-    /// A lane of the next append's where others of its kind are already waiting.
+    /// A lane of the next append's where it must wait behind others. Its shards take turns at being tried first, so that
+    /// each lane's backlog has the same share of atomic appends.
     #[inline]
     fn blocked_lane(&self, layout: Layout) -> Option<Lane> {
         if self.overdue == 0 {
             return None;
         }
-        let kind = usize::from(self.next.is_atomic());
-        let mut lanes = self.next.shards.iter().map(|shard| layout.lane_of(*shard));
-        lanes.find(|lane| self.backlogs[usize::from(lane.0)][kind].len() > 0)
+        let (later, first) = self.next.shards.split_at(self.overdue % self.next.shards.len());
+        let mut lanes = first.iter().chain(later).map(|shard| layout.lane_of(*shard));
+        lanes.find(|lane| self.backlogs[usize::from(lane.0)].holds_up(&self.next))
     }
 
     fn submit_overdue(&mut self, in_flight: &mut InFlight, now_us: u64) -> bool {
         let mut is_behind = false;
-        for backlog in self.backlogs.iter_mut().flatten() {
-            for count in 1..=STEP_OVERDUE_ENTRIES {
-                let Some((due_us, choice)) = backlog.front() else { break };
+        for backlog in &mut self.backlogs {
+            is_behind |= backlog.drain(STEP_OVERDUE_ENTRIES, |due_us, choice| {
                 if in_flight.submit(choice, self.role, due_us).is_err() {
-                    break;
+                    return false;
                 }
-                backlog.pop();
                 self.overdue -= 1;
                 if self.role == Role::Ordinary {
                     in_flight.meter.record(Wait::Backpressure, due_us, now_us);
                 }
-                is_behind |= count == STEP_OVERDUE_ENTRIES;
-            }
+                true
+            });
         }
         is_behind
     }
@@ -136,8 +134,7 @@ impl Flow {
         let Tempo::Paced(pacer) = &self.tempo else { return };
         let unsent = pacer.remaining() + self.overdue as u64;
         if unsent > 0 {
-            let fronts = self.backlogs.iter().flatten().filter_map(Backlog::front);
-            let oldest_us = fronts.map(|(due_us, _)| due_us).fold(pacer.due_us(), u64::min);
+            let oldest_us = self.backlogs.iter().map(Backlog::oldest_due_us).fold(pacer.due_us(), u64::min);
             in_flight.meter.add(Count::Unsent, unsent);
             in_flight.meter.record(Wait::Failure, oldest_us, now_us);
         }
