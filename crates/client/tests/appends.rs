@@ -263,6 +263,34 @@ fn a_node_that_is_far_behind_gets_one_atomic_append_at_a_time_until_it_catches_u
 }
 
 #[test]
+fn a_window_that_has_regrown_after_an_overload_takes_the_usual_steps_again() {
+    let regrowth_after_crowding = |first_lag_ms| {
+        let mut script = Script::new(eager());
+        let mut round_trip = |lag_ms, is_crowded| {
+            for _ in 0..20 {
+                script
+                    .client
+                    .submit_atomic(script.now, &script.session, &[Shard(0), Shard(2)], b"data")
+                    .unwrap();
+            }
+            let sent = script.sent(1);
+            for append in &sent {
+                if is_crowded {
+                    script.hear(Response::Crowded { lane: append.lane, id: append.id });
+                }
+                script.answer_late(append, Receipt::Stamped(stamp(10)), lag_ms);
+            }
+            sent.len()
+        };
+        (0..3).for_each(|_| _ = round_trip(first_lag_ms, false));
+        (0..80).for_each(|_| _ = round_trip(0, false));
+        assert_eq!((0..12).map(|_| round_trip(0, true)).min(), Some(1));
+        (0..8).map(|_| round_trip(0, false)).sum::<usize>()
+    };
+    assert_eq!(regrowth_after_crowding(200), regrowth_after_crowding(0));
+}
+
+#[test]
 fn a_new_receipt_stands_for_a_ping_but_no_node_goes_a_second_without_a_request() {
     let pings_to_head = |append_every: u64, is_repeat: bool, unheard_at: u64| {
         let (mut script, mut pings, mut asked_ms) = (Script::new(eager()), Vec::new(), [0; 2]);

@@ -21,8 +21,11 @@ const MAX_BYTES: usize = 12 << 20;
 /// The least by which the limit grows in a round trip. A batch may be this large, however low the limit is.
 const STEP_BYTES: usize = 16 << 10;
 
-/// The same once a node has been overloaded. Thousands of windows grow together, and the usual step is two atomic appends.
+/// The same after a node has been overloaded. Thousands of windows grow together, and the usual step is two atomic appends.
 const CAUTIOUS_STEP_BYTES: usize = 4 << 10;
+
+/// A large limit grows by this fraction in a round trip. Once that is the usual step, an overload is taken to be over.
+const GROWTH_FRACTION: usize = 16;
 
 /// What may be in flight is what was acknowledged in this long, and this much more.
 const VALIDATION_PERIOD: Duration = Duration::from_millis(250);
@@ -82,7 +85,10 @@ impl CongestionWindow {
     pub fn handle_acknowledged(&mut self, now: Time, serial: u64, cost: usize, bytes: usize) {
         self.acknowledged.record(now, bytes as u64);
         if serial >= self.heeded_from && self.limit_bytes < MAX_BYTES {
-            let step_bytes = self.step_bytes.max(self.limit_bytes / 16);
+            let step_bytes = self.step_bytes.max(self.limit_bytes / GROWTH_FRACTION);
+            if step_bytes >= STEP_BYTES {
+                self.step_bytes = STEP_BYTES;
+            }
             let growth = (step_bytes * cost.min(self.limit_bytes)).div_ceil(self.limit_bytes);
             self.limit_bytes = MAX_BYTES.min(self.limit_bytes + growth);
         }
