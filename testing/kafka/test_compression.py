@@ -1,17 +1,19 @@
 """Consumers get the codec of their topic, or else of the records' producer, if they are known to have it."""
 
 import gzip
+import itertools
 import random
 import ssl
 import struct
 
 import pytest
 from confluent_kafka import KafkaError
-from confluent_kafka.admin import AdminClient, NewTopic
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, NewTopic
 
 from clients import CONFLUENT, Record
 from conftest import BINARY
 from members import new_name, poll_until
+from test_configs import alter
 from test_producers import under_epoch
 from wire import API_VERSIONS, FETCH, GZIP, Connection, batch, one_topic, text
 
@@ -27,6 +29,11 @@ def create(cluster, configs: dict[str, str]) -> str:
     return name
 
 
+def set_codec(cluster, topic: str, codec: str) -> None:
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    alter(admin, topic, ("compression.type", AlterConfigOpType.SET, codec))
+
+
 def first_codec(address: str, topic: str, software: bytes = b"librdkafka", version: int = 10) -> str | None:
     """Of the first batch that a fetch gives, if it gives one."""
     broker = Connection(address)
@@ -38,8 +45,8 @@ def name_software(broker: Connection, software: bytes) -> None:
     broker.call(API_VERSIONS, 3, bytes([0, len(software) + 1]) + software + b"\x021\0")
 
 
-def codec_fetched(broker: Connection, topic: str, version: int = 10) -> str | None:
-    asked = one_topic(topic, [struct.pack(">iiqqi", 0, -1, 0, -1, 1 << 20)])
+def codec_fetched(broker: Connection, topic: str, version: int = 10, offset: int = 0) -> str | None:
+    asked = one_topic(topic, [struct.pack(">iiqqi", 0, -1, offset, -1, 1 << 20)])
     answer = broker.call(FETCH, version, struct.pack(">iiiibii", -1, 5000, 1, 1 << 20, 0, 0, -1) + asked + bytes(4))
     answer.take("ihi")
     answer.partitions()
@@ -61,6 +68,30 @@ def test_a_topics_codec_replaces_the_producers(cluster, named: str, given: str) 
     topic = create(cluster, {"compression.type": named})
     CONFLUENT.produce(cluster.bootstrap(), topic, [Record(it) for it in ORDERS], "gzip")
     assert first_codec(cluster.brokers()["east-1"], topic, b"kafka-python") == given
+
+
+def test_a_consumer_gets_a_topics_new_codec_though_nobody_produces(cluster) -> None:
+    """BUG-4740."""
+    topic, broker = cluster.create_settled_topic(), cluster.brokers("far")["far-1"]
+    CONFLUENT.produce(cluster.bootstrap(), topic, [Record(it) for it in ORDERS], "none")
+    poll_until(lambda: first_codec(broker, topic) == "none")
+    set_codec(cluster, topic, "lz4")
+    poll_until(lambda: first_codec(broker, topic) == "lz4")
+
+
+def test_a_consumer_that_is_reading_gets_a_topics_new_codec(cluster) -> None:
+    """BUG-4740."""
+    topic, offsets = cluster.create_settled_topic(), itertools.count(0, 50)
+    producer, consumer = (Connection(cluster.brokers()["east-1"]) for _ in range(2))
+
+    def next_codec() -> str | None:
+        offset = next(offsets)
+        assert producer.produce(topic, batch(ORDERS[:50])) == (0, offset)
+        return codec_fetched(consumer, topic, offset=offset)
+
+    assert next_codec() == "none"
+    set_codec(cluster, topic, "lz4")
+    poll_until(lambda: next_codec() == "lz4")
 
 
 def test_random_bytes_are_sent_as_they_are(cluster) -> None:

@@ -147,6 +147,12 @@ impl Client {
         found.ok_or_else(|| TopicError::Unknown(self.shard_name(id.shard(0))))
     }
 
+    /// What the client's last lookup of a topic found, if it still has that. It asks no node.
+    #[doc(hidden)]
+    pub fn remembered_topic(&self, id: TopicId) -> Option<Topic> {
+        self.shared().state.lock().machine.known_topic(id).cloned()
+    }
+
     /// The client's own lookup of a topic. None if another has taken its name.
     pub(crate) async fn same_topic(&self, name: &str, id: TopicId) -> Result<Option<Topic>, TopicError> {
         let is_same = |topic: &Topic| topic.id() == id;

@@ -33,3 +33,11 @@ pub fn refresh_configs(client: &Client, token: Fingerprint, topic: &Topic) {
         tokio::spawn(async move { client.describe_topic(topic.name()).await.ok() });
     }
 }
+
+/// For a reader, which keeps the topics that it was opened with. It refreshes them, and says whether earlier lookups found the same configs.
+pub fn has_current_configs(client: &Client, token: Fingerprint, topics: &[Topic]) -> bool {
+    topics.iter().all(|topic| {
+        refresh_configs(client, token, topic);
+        client.remembered_topic(topic.id()).is_none_or(|newest| newest.configs() == topic.configs())
+    })
+}

@@ -71,8 +71,7 @@ impl Cursor {
             packing: source.packing,
             overrule_mark: opening.offsets.overrule_mark(),
         };
-        let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);
-        let reader = Rc::new(ReadAhead::open(session, source, opening, memory, principal).await?);
+        let reader = Rc::new(ReadAhead::open(session, source, opening, caller).await?);
         let (id, least_end) =
             (reader.shared.window.borrow_mut().add_consumer(offset), reader.shared.end.get());
         let siblings = readers.0.borrow_mut().entry(key.clone()).or_default().clone();

@@ -53,7 +53,8 @@ struct Place {
 }
 
 pub enum Ending {
-    /// Others needed its memory, a trim took some of its records, or a lane was overruled. Its consumers find their places again.
+    /// Others needed its memory, a trim took some of its records, a lane was overruled, or its topic's configs changed.
+    /// Its consumers find their places again.
     Displaced,
     /// Each consumer is told once it has had every batch.
     Failed(Failure),
