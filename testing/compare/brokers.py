@@ -18,7 +18,7 @@ import time
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -76,9 +76,23 @@ def tool(name: str, brokers: Brokers, scene: Scene, *arguments: object) -> list[
     return [*CLIENT_JAVA, *words, *map(str, arguments)]
 
 
-def cpu_seconds(brokers: Brokers) -> float:
-    fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split() for pid in brokers.pids]
+def seconds_in(stats: list[str]) -> float:
+    fields = [stat.rsplit(")")[-1].split() for stat in stats]
     return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def cpu_seconds(brokers: Brokers) -> float:
+    return seconds_in([Path(f"/proc/{pid}/stat").read_text() for pid in brokers.pids])
+
+
+def compaction_stats(brokers: Brokers) -> list[Path]:
+    """The threads on which Sennit compresses its older log. They work in bursts, which a short run meets by chance."""
+    stats = []
+    for pid in brokers.pids:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                stats += [thread / "stat"] if (thread / "comm").read_text().startswith("disk-background") else []
+    return stats
 
 
 def write_payloads(path: Path, record_bytes: int) -> None:
@@ -131,6 +145,7 @@ class Sample:
     at: float
     records: int
     cpu_seconds: float
+    compaction_seconds: float
 
 
 @dataclass
@@ -139,6 +154,7 @@ class Produced:
 
     rate: float
     cores: float
+    compaction_cores: float
     # These are NaN if it fell so far behind that it was stopped.
     p50_ms: float
     p99_ms: float
@@ -153,22 +169,24 @@ def produce(brokers: Brokers, scene: Scene, payloads: Path, records: int, warm_u
     if scene.waiting:
         words = [brokers.bootstrap(), scene.name, payloads, scene.waiting, share, warm_up // share, records // share]
         command = [*CLIENT_JAVA, str(Path(__file__).with_name("WaitingProducers.java")), *map(str, words)]
-    sent, samples, line = 0, [], ""
+    sent, samples, line, compaction = 0, [], "", compaction_stats(brokers)
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         for line in process.stdout or []:
             if "records sent" in line and "99th" not in line:
                 sent += int(line.split()[0])
-                samples.append(Sample(time.monotonic(), sent, cpu_seconds(brokers)))
+                compaction_seconds = seconds_in([it.read_text() for it in compaction])
+                samples.append(Sample(time.monotonic(), sent, cpu_seconds(brokers), compaction_seconds))
             if samples and time.monotonic() > samples[0].at + records / share + GRACE_S:
                 process.kill()
     steady = [it for it in samples if it.at >= samples[0].at + warm_up * scene.producers / scene.rate]
     if len(steady) < 2:
-        return Produced(*[math.nan] * 4)
+        return Produced(*[math.nan] * 5)
     first, last = steady[0], steady[-1]
     [(p50_ms, p99_ms)] = re.findall(r"steady state .* ([\d.]+) ms 50th, .* ([\d.]+) ms 99th", line) or [(math.nan, math.nan)]
     seconds = last.at - first.at
     cores = (last.cpu_seconds - first.cpu_seconds) / seconds
-    return Produced((last.records - first.records) / seconds, cores, float(p50_ms), float(p99_ms))
+    compaction_cores = (last.compaction_seconds - first.compaction_seconds) / seconds
+    return Produced((last.records - first.records) / seconds, cores, compaction_cores, float(p50_ms), float(p99_ms))
 
 
 def measure(brokers: Brokers, scene: Scene, payloads: Path, options: argparse.Namespace) -> list[float]:
@@ -182,9 +200,10 @@ def measure(brokers: Brokers, scene: Scene, payloads: Path, options: argparse.Na
         consumers = [threads.submit(consume, brokers, scene, total) for _ in range(scene.consumers)]
         runs = list(threads.map(lambda _: produce(brokers, scene, payloads, records, warm_up), range(scene.producers)))
     rate, cores = sum(it.rate for it in runs), sum(it.cores for it in runs) / len(runs)
+    rates = [rate, rate / cores, rate / (cores - sum(it.compaction_cores for it in runs) / len(runs))]
     if any(math.isnan(it.p99_ms) for it in runs) or any(math.isnan(it.result()) for it in consumers):
-        return [rate, rate / cores, *[math.nan] * 4]
-    figures = [rate, rate / cores, max(it.p50_ms for it in runs), max(it.p99_ms for it in runs)]
+        return [*rates, *[math.nan] * 4]
+    figures = [*rates, max(it.p50_ms for it in runs), max(it.p99_ms for it in runs)]
     if not scene.is_replayed:
         return figures
     before = cpu_seconds(brokers)
@@ -202,8 +221,8 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=15, help="seconds of load that are not measured")
     parser.add_argument("--seconds", type=int, default=10)
     options = parser.parse_args()
-    print("| Scene | System | Records a second | For each core | p50, ms | p99, ms | Replayed a second | For each core |")
-    print("|---|---|--:|--:|--:|--:|--:|--:|")
+    print("| Scene | System | Records a second | For each core | Without compaction | p50, ms | p99, ms | Replayed a second | For each core |")
+    print("|---|---|--:|--:|--:|--:|--:|--:|--:|")
     for system in options.systems:
         with tempfile.TemporaryDirectory(dir=options.folder) as folder, start(system, Path(folder), options) as brokers:
             payloads = Path(folder, "payloads")
