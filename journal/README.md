@@ -167,6 +167,7 @@ Older entries use earlier words:
 | 781 | [Fair shares by cost](781-fair-shares-by-cost.md) | In use |
 | 782 | [A surcharge on floods of reads](782-a-surcharge-on-floods-of-reads.md) | Not kept |
 | 783 | [Overload in the seeds](783-overload-in-the-seeds.md) | In use |
+| 891 | [Overload was compared with another mix's peak](891-overload-keeps-its-mix.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
 
 ## Reading
@@ -376,6 +377,7 @@ Older entries use earlier words:
 | 771 | [A thread whose reads are large does not pause](771-large-reads-do-not-pause.md) | In use |
 | 772 | [Prefetching in the servers](772-prefetching-in-the-servers.md) | In use |
 | 773 | [The long runs, a real disk, and Kafka's port](773-the-long-runs.md) | A measurement |
+| 890 | [Where the time of Kafka's port goes](890-where-kafkas-port-spends.md) | A measurement |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
 | 860 | [One family of rigs for the scripts on real processes](860-one-rig.md) | In use |

@@ -615,6 +615,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4670](bug-4670-status-showed-no-lag-while-no-manifest-named-a-rewrite.md) | medium | fixed | Status showed no lag while no manifest named a rewrite |
 | [4680](bug-4680-idle-clients-kept-the-files-that-a-new-token-needed.md) | low | fixed | Idle clients kept the files that a new token needed |
 | [4681](bug-4681-a-broker-kept-a-topics-old-configs.md) | low | fixed | A broker kept a topic's old configs |
+| [4740](bug-4740-a-consumer-kept-a-topics-old-codec.md) | low | fixed | A consumer kept a topic's old codec |
+| [4741](bug-4741-a-window-stayed-cautious.md) | low | fixed | A window stayed cautious for ever |
 
 <!-- end -->
 

@@ -1,0 +1,55 @@
+# 890: Where the time of Kafka's port goes
+
+2027-01-10. Status: measured. Code: b9f7600f, beside 0.5.0 (8e52cd6e).
+
+**The problem.** Kafka's port took 120,000 records a core in one run, where 0.5.0 took 150,000 ([773](773-the-long-runs.md)). The suspects were LZ4 at the head, quotas, fair turns and the lookups of configs.
+
+**A third of that figure is compaction, which comes in bursts.** With it, the two releases cost about the same. Without it, this one costs about a tenth more.
+
+## Producing
+
+Two of Kafka's Java producers sent 200,000 records a second to 12 partitions for 54 s, on ext4. They shared four cores of a busy machine with the three nodes, so all costs are about twice a quiet machine's.
+The builds were optimised, without LTO, and each ran once. These are µs of CPU for each record, over all nodes, in stretches of 6 s.
+
+| Threads | 0.5.0 | Now |
+|---|---|---|
+| The protocol's | 3.5 to 4.2 | 3.3 to 4.4 |
+| The broker's | 2.0 to 2.3 | 2.1 to 2.9 |
+| The log's | 1.1 to 1.2 | 0.9 to 1.3 |
+| **All, before compaction begins** | 6.7, 7.1, 7.8 | 7.3, 8.7, 8.5, 7.8 |
+| Compaction, from when it begins | 1.6, 4.5, 4.7, 4.7, 4.6 | 1.4, 6.7, 1.3, 5.2 |
+| **All, after its first stretch** | 12.0, 12.1, 11.9, 12.0 | 13.2, 8.9, 12.9 |
+
+Since the head compresses, a segment holds about twice the records. So compaction begins later, and then works on one segment and rests. A run of 8 s can meet almost none of it, or half as much again as its share.
+`brokers.py` now gives the figure without compaction too.
+
+| Suspect | Share of a profile from before compaction |
+|---|---|
+| LZ4 at the head | 4.7%. The protocol's threads cost no more in all, since they move half the bytes. |
+| The digest of an idempotent batch, which takes a CRC of each record | About 1.5% |
+| Quotas, fair turns and the lookups of configs | None is among the 60 costliest modules, the last of which has 0.2%. |
+| The kernel | 38%, most of it in sleeping, waking and sockets |
+
+In each interval of 4 ms a node's protocol thread wakes six times, and its broker four. No function of ours but LZ4's has 1%.
+
+## What stands in the way
+
+- **Compaction costs as much as a quiet machine's whole append path,** 4.3 µs ([312](312-one-barrier-for-each-interval.md), [485](485-a-broker-that-gathers-its-own-runs.md)), since each replica expands the records, compresses them with Zstandard, and checks the result.
+  Kafka keeps them as they came. Twice its 80,000 allows 6.3 µs for both. That needs one replica to compress for all, or LZ4's chunks to be left as they are, which trades disk for CPU. Neither was built.
+- **A broker wakes for each request,** though the request then waits for its barrier's turn. To read only just before that would save perhaps a tenth of the rest, by the count of wake-ups. But the thread also serves consumers and receipts. Not built.
+
+## Replaying
+
+A replay has not regressed: 0.5.0 gave 0.5 million a core, and 773 has 1.0. Here it gave 0.80 to 0.88 in three runs, from tmpfs.
+
+| Work | Share |
+|---|--:|
+| The kernel: the disk's reads, two sockets, and wake-ups | 29% |
+| The protocol's, the connections' and the disk's threads, beyond that | 21% |
+| The broker's thread, beyond that | 50% |
+| Of which, expanding LZ4 | 7% |
+| Of which, encoding Kafka's records | 8% |
+
+The rest of the broker's half is the SDK's reader, which gives each entry an allocation and two reference counts, and merges it. No function but LZ4's has 3%.
+Kafka's whole cost is a fifth of ours, which is less than our kernel's share. So nothing short of sending stored batches as they are would match it, as [400](400-a-kafka-replay-in-large-pages.md) found.
+To decode each entry's metadata only once would save about 3%, and was not built.
