@@ -204,6 +204,7 @@ Older entries use earlier words:
 | 71 | [Compaction keeps a disk near the size of its log](71-compaction-keeps-disks-near-the-log.md) | Succeeded by [103](103-compact-only-where-it-pays.md) |
 | 102 | [Packs are blocks of one stream, sorted by shard and compressed](102-packs.md) | In use |
 | 103 | [A segment is compacted only where that pays](103-compact-only-where-it-pays.md) | In use |
+| 885 | [What compaction costs, and what appends wait behind](885-what-appends-wait-behind.md) | In use |
 | 98 | [The range map is what the disks report, and only deletion needs agreement](98-the-range-map-is-what-disks-report.md) | In use |
 | 75 | [A record is lost only when every possible holder says that it lacks it](75-when-a-record-is-lost.md) | In use |
 | 222 | [What a review changed in the first fixes of the lasting stalls](222-finishing-the-fixes-of-lasting-stalls.md) | A review |

@@ -578,7 +578,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4445](bug-4445-no-way-on-after-a-loss-in-a-parent.md) | high | fixed | After a loss in a parent, a reader was sent past all of the child's entries |
 | [4446](bug-4446-grow-failed-during-an-election.md) | low | fixed | `admin grow` failed during an election |
 | [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | **open** | A restore refuses a place that was read after a power cut |
-| [4471](bug-4471-small-records-are-compacted-before-their-trim.md) | low | **open** | Small records are compacted shortly before their trim |
+| [4471](bug-4471-small-records-are-compacted-before-their-trim.md) | low | fixed | Small records are compacted shortly before their trim |
 | [4485](bug-4485-a-real-stamp-of-a-new-lane-was-called-forged.md) | low | fixed | A real stamp of a new lane was called forged |
 | [4486](bug-4486-a-rewrite-deleted-an-object-that-still-held-records.md) | critical | fixed | A rewrite deleted an object that still held earlier records |
 | [4487](bug-4487-a-reader-skipped-entries-when-a-raise-met-a-deletion.md) | high | fixed | A reader skipped entries when a raise met a deletion |

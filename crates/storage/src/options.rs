@@ -38,7 +38,8 @@ pub struct Options {
     pub retain_bytes: Option<u64>,
     /// The region keeps each entry for at least this long after it is appended or admitted there.
     pub retain_age: Option<Duration>,
-    /// A segment is rolled after this long, and compacted when it has been rolled for as long again.
+    /// A segment is rolled after this long, and compacted when it has been rolled for as long again, unless retention will soon
+    /// take it. To rewrite a byte must save keeping one for 30 times this.
     // None turns compaction off, which only tests do.
     pub compact_after: Option<Duration>,
     /// Whether the driver has a [`Bucket`](crate::Bucket) to run jobs on.

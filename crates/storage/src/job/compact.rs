@@ -31,7 +31,7 @@ const MAX_WAITING_RECORDS: usize = 8192;
 const MIN_RECORD_BYTES: u64 = 256;
 
 /// How much of each span a sample takes.
-const SAMPLED_BYTES: u64 = 64 << 10;
+pub const SAMPLED_BYTES: u64 = 64 << 10;
 
 /// The sizes that a compaction works in.
 #[derive(Clone, Copy, Debug)]
@@ -162,6 +162,8 @@ pub struct CompressionSample {
     pub packed_bytes: u64,
     /// Packed, and without what cutoffs have passed.
     pub surviving_bytes: u64,
+    /// What was really read for that.
+    pub read_bytes: u64,
 }
 
 /// Packs the start of each span in memory.
@@ -178,6 +180,7 @@ pub fn sample(
             let mut output = CompactionWriter::new(limits, sweep);
             output.add_from(&mut span.clone(), SAMPLED_BYTES, disk, scratch)?;
             output.end_extent();
+            sample.read_bytes += output.unpacked_bytes;
             Ok::<_, ReadFault>((
                 output.writer.bytes() * SAMPLED_BYTES / output.unpacked_bytes,
                 output.has_swept,
