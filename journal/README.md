@@ -400,6 +400,7 @@ Older entries use earlier words:
 | 461 | [The figures of version 0.5 on one machine](461-the-figures-of-0.5.md) | A measurement |
 | 470 | [The full load on separate machines](470-the-full-load-on-separate-machines.md) | A measurement |
 | 790 | [The full load on separate, unequal machines](790-the-full-load-on-unequal-machines.md) | A measurement |
+| 875 | [Where the time goes on 81 machines](875-where-the-time-goes-on-81-machines.md) | A measurement |
 | 475 | [What the last review of 0.5.0 found](475-the-last-review-of-0.5.0.md) | A measurement |
 | 525 | [The last figures of version 0.5](525-the-last-figures-of-0.5.md) | A measurement |
 | 530 | [The first fixes after 0.5.0](530-the-first-fixes-after-0.5.0.md) | A measurement |

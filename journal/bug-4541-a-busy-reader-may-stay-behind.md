@@ -1,14 +1,20 @@
-# BUG-4541: a busy reader that falls behind may stay behind
+# BUG-4541: a busy reader that fell behind could stay behind
 
-2027-01-10. Severity: medium. Status: **open**.
+2027-01-10. Severity: medium. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** At 3 million a second on [separate machines](790-the-full-load-on-unequal-machines.md), the reader of the hottest shard needed 93 MB/s. In all three regions it lost about 0.3 s in each second, until retention overtook it.
+A reader of a hot spot's shard fell 15 s behind at 40 MB/s. In six runs of a hot spot, generators that needed 60 MB/s received 71 to 87 on average, and one 108. Each entry was still delivered once.
 
-**What happens.** On small, overloaded machines, a tail of 40 to 90 MB/s that has fallen seconds behind can go on losing ground, until retention overtakes it. Such tails are also sent up to 1.8 times what they read. Each entry is still delivered once.
+**Causes.** The simulator showed three, with round trips of about 5 ms and a cache of 8 MiB. Which of them struck on those machines was not recorded. A read from the disk gets one page for each job, so its speed is a page's size over a job's time.
 
-**How to avoid it.** Give a reader's machine and its servers twice the bandwidth that it reads, and spread a hot topic over more shards and readers.
+| Cause | Fix | Before | After that fix |
+|---|---|---|---|
+| A renewal changed a read's window, and not its pages' size. A read that began with nothing lately received kept to 32 KiB, or one record. | A renewal sets both. | A reader of 40 MB/s that began 2 s behind lost 0.43 s in each second. | It caught up within a second. |
+| A page had at most 512 KiB. With jobs of 20 ms, that is less than a stream of 30 MB/s gains. | A tail that is behind gets up to 2 MiB, and still at most a quarter of its window. | After a pause, a tail of 60 MB/s got 44 to 58. | It got 134. |
+| Entries behind a reservation counted against the cursor's limit. That is 16 MiB at most, or about a third of a second of the hottest shard. With slower atomic appends than that, the cursor never stopped looking ahead. | Held entries have room for twice the limit more. A search could already fill four times the limit. | It was sent 2.03 times what it read. | Under 1.1 times. |
 
-**How it showed.** At 3 million a second on [separate machines](790-the-full-load-on-unequal-machines.md), the reader of the hottest shard needed 93 MB/s. In all three regions it lost about 0.3 s in each second, on the least starved generators. A reader of a hot spot's shard fell 15 s behind at 40 MB/s.
-In six runs of a hot spot on nine servers, each generator needed 60 MB/s. They received 71 to 87 on average, and one 108. In three earlier runs, of older code on other machines, they received 61 to 65. Twelve nodes on four starved cores sent their readers 1.2 times the payload.
+**Wrong guess.** We had blamed the cursors that leave and join subscriptions. With a head paused every two seconds, those repeated a tenth at most.
 
-**The cause** was not traced. By reading, a cursor that leaves its subscription after a stall reads again what was on its way, and one that joins gets both its own read and the subscription for a time. A cursor also reads from one replica, which may be a weak one.
+**What is left.** A reservation that outlasts three times the limit still doubles what is fetched. A cursor still has one job at the disk, and reads from one replica.
+
+**Tests.** One for each cause, in `testing/sim/tests/sim/hot_readers.rs`.

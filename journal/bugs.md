@@ -597,7 +597,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4531](bug-4531-compressed-batches-held-up-other-producers.md) | medium | fixed | A few compressed batches held up their token's other producers |
 | [4532](bug-4532-atomic-appends-stormed-an-overloaded-region.md) | medium | fixed | Atomic appends stormed an overloaded region with retries |
 | [4540](bug-4540-a-weak-node-was-given-the-hottest-seat.md) | medium | fixed | A weak node that had been relieved was given the hottest seat |
-| [4541](bug-4541-a-busy-reader-may-stay-behind.md) | medium | **open** | A busy reader that falls behind may stay behind |
+| [4541](bug-4541-a-busy-reader-may-stay-behind.md) | medium | fixed | A busy reader that fell behind could stay behind |
 | [4550](bug-4550-a-pause-of-the-disks-thread-shrank-the-window-for-copies.md) | medium | fixed | A pause of the disk's thread shrank the window for copies |
 | [4551](bug-4551-each-page-listed-the-rest-of-its-extent.md) | low | fixed | Each page of some shards listed all the rest of its extent |
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | **open** | A reader stopped for three seconds in a catch-up |

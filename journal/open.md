@@ -250,7 +250,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | A restore refuses a place that was read after a power cut |
-| [4541](bug-4541-a-busy-reader-may-stay-behind.md) | medium | A busy reader that falls behind may stay behind |
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | A reader stopped for three seconds in a catch-up |
 
 <!-- end -->
