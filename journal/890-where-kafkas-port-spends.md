@@ -4,12 +4,12 @@
 
 **The problem.** Kafka's port took 120,000 records a core in one run, where 0.5.0 took 150,000 ([773](773-the-long-runs.md)). The suspects were LZ4 at the head, quotas, fair turns and the lookups of configs.
 
-**A third of that figure is compaction, which comes in bursts.** With it, the two releases cost about the same. Without it, this one costs about a tenth more.
+**A third of that figure is compaction, which comes in bursts.** With it, the two releases cost about the same. Without it, this one costs 4 to 12% more.
 
 ## Producing
 
-Two of Kafka's Java producers sent 200,000 records a second to 12 partitions for 54 s, on ext4. They shared four cores of a busy machine with the three nodes, so all costs are about twice a quiet machine's.
-The builds were optimised, without LTO, and each ran once. These are µs of CPU for each record, over all nodes, in stretches of 6 s.
+Two of Kafka's Java producers sent 200,000 records a second to 12 partitions for 54 s, on ext4. They shared four cores of a busy machine with the three nodes, so these costs are far above a quiet machine's.
+The builds were optimised, without LTO. These are µs of CPU for each record, over all nodes, in stretches of 6 s.
 
 | Threads | 0.5.0 | Now |
 |---|---|---|
@@ -20,8 +20,17 @@ The builds were optimised, without LTO, and each ran once. These are µs of CPU 
 | Compaction, from when it begins | 1.6, 4.5, 4.7, 4.7, 4.6 | 1.4, 6.7, 1.3, 5.2 |
 | **All, after its first stretch** | 12.0, 12.1, 11.9, 12.0 | 13.2, 8.9, 12.9 |
 
-Since the head compresses, a segment holds about twice the records. So compaction begins later, and then works on one segment and rests. A run of 8 s can meet almost none of it, or half as much again as its share.
-`brokers.py` now gives the figure without compaction too.
+A second pair ran in the other order, when the cores were quieter. Both fell behind for a while late in the run, probably for other work on the disk, and the stretch in which one took far fewer records is left out.
+
+| All threads | 0.5.0 | Now |
+|---|---|---|
+| Before compaction begins | 5.3, 4.4, 4.3, 4.6 | 5.1, 5.0, 4.9, 4.6, 4.6 |
+| After its first stretch | 6.9, 6.4, 6.4, 6.4 | 6.5, 6.7, 6.3 |
+
+In both pairs the difference is the broker's thread, which takes a fifth more. The digest below is a part of that, and the rest is spread too thin to name.
+
+Since the head compresses, a segment holds 1.7 times the records. So compaction begins later, and then works on one segment and rests. A run of 8 s can meet almost none of it, or half as much again as its share.
+That this is why 773 had 120,000 is an inference, since that run did not record its threads. `brokers.py` now gives the figure without compaction too.
 
 | Suspect | Share of a profile from before compaction |
 |---|---|
@@ -34,8 +43,8 @@ In each interval of 4 ms a node's protocol thread wakes six times, and its broke
 
 ## What stands in the way
 
-- **Compaction costs as much as a quiet machine's whole append path,** 4.3 µs ([312](312-one-barrier-for-each-interval.md), [485](485-a-broker-that-gathers-its-own-runs.md)), since each replica expands the records, compresses them with Zstandard, and checks the result.
-  Kafka keeps them as they came. Twice its 80,000 allows 6.3 µs for both. That needs one replica to compress for all, or LZ4's chunks to be left as they are, which trades disk for CPU. Neither was built.
+- **Compaction adds half again to the cost of these records,** since each replica expands the records, compresses them with Zstandard, and checks the result.
+  Kafka keeps them as they came. Twice its 80,000 allows 6.3 µs for both. One replica could compress for all. Or LZ4's chunks could be left as they are, but they take 2.4 times the disk of a pack. Neither was built.
 - **A broker wakes for each request,** though the request then waits for its barrier's turn. To read only just before that would save perhaps a tenth of the rest, by the count of wake-ups. But the thread also serves consumers and receipts. Not built.
 
 ## Replaying

@@ -2,7 +2,7 @@
 
 2027-01-10. Status: in use. Code: `testing/lab/src/bench/load/{backlog,flow}.rs`.
 
-**The mix now holds, but the scene still misses: its worst second has 84% of the peak, against 85%.**
+**The mix now holds, but the scene still misses: its worst second has 83.5% of the peak, against 85%.**
 
 ## The problem
 
@@ -50,7 +50,7 @@ One pair does not show a gain, and no cluster is faster for this: the judged sec
 
 ## What stands in the way
 
-The rate no longer rises when the offer ends. What is left is the first three seconds of the overload, which are 12 to 20% under the peak.
+The peak is now within 5% of the overload's last three seconds. What is left is the first three seconds of the overload, which are 12 to 20% under the peak.
 In the first two the SDK's buffers are filling, and atomic appends still get ahead there. The third has the right mix, and is not explained. Memory that is touched for the first time is one suspect, and the host is another.
 
 ## Wrong guesses
