@@ -20,8 +20,11 @@ use super::{GatherReports, OpContext, Operation};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// In a split it gives up after this long. It may be just healed, or just started.
+/// It gives up once the reports have shown a split for this long. That may be just healed, or the nodes just started or woken.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A poll that is so much later than was due shows that the client has been paused.
+const LATE_POLL: Duration = Duration::from_secs(1);
 
 /// How long [`HearFromRegions::within_reach`] waits for an answer from a region that is in reach, whatever the client's
 /// timeout. It then waits only for the [`Backlog`], and gives up once none of that has come for as long.
@@ -36,6 +39,10 @@ pub struct HearFromRegions {
     /// Set if the epoch is another client's, and may be [too old](Self::is_too_late).
     until_ms: Option<u64>,
     began_at: Option<Time>,
+    /// Whether it has [begun again](Self::begin_again) since its deadline was last moved.
+    has_begun_again: bool,
+    /// Since when every round of reports has shown a split.
+    split_since: Option<Time>,
     /// For each region that has answered, the newest epoch in which it had an entry by then.
     answers: BTreeMap<Origin, Epoch>,
     /// How many splits the client knew of as it took those. Another shows more streams to be heard from.
@@ -95,6 +102,8 @@ impl HearFromRegions {
             since,
             until_ms,
             began_at: None,
+            has_begun_again: false,
+            split_since: None,
             answers,
             splits: 0,
             heard,
@@ -129,6 +138,13 @@ impl HearFromRegions {
     /// Ends only this long after they have all been heard from.
     pub fn then_wait(self, linger: Duration) -> Self {
         Self { linger, ..self }
+    }
+
+    /// [`Self::within_reach`] takes silence for a split. But nothing can be heard while this client is paused or a lane here
+    /// is down, so it needs all of its patience after that (BUG-4760).
+    fn begin_again(&mut self, now: Time) {
+        (self.began_at, self.has_begun_again) = (Some(now), true);
+        (self.split_since, self.backlog) = (None, Backlog::default());
     }
 
     fn is_awaited(&self, origin: Origin, view: &View) -> bool {
@@ -231,6 +247,10 @@ pub(crate) fn is_retired(reports: &[Report], origin: Origin) -> bool {
     reports.iter().flat_map(|it| &it.regions).any(|region| region.origin == origin && region.retired)
 }
 
+fn is_every_lane_serving(reports: &[Report], view: &View) -> bool {
+    view.layout.all_lanes().all(|lane| replicas(reports, lane).any(|it| it.head && it.waiting.is_none()))
+}
+
 /// Whether no node reaches any other region. If one is in reach, the rest may answer by way of it.
 fn is_cut_off(reports: &[Report]) -> bool {
     !reports.is_empty() && reports.iter().flat_map(|it| &it.regions).all(|it| it.retired || !it.reachable)
@@ -248,6 +268,9 @@ impl Operation for HearFromRegions {
     type Output = Result<(), String>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if self.skips_split && self.began_at.is_some() && ctx.now > self.due_at + LATE_POLL {
+            self.begin_again(ctx.now);
+        }
         let began_at = *self.began_at.get_or_insert(ctx.now);
         while self.first_unheard(ctx.view).is_some() {
             if !self.is_asking {
@@ -267,6 +290,10 @@ impl Operation for HearFromRegions {
                 return Some(self.timeout_error(ctx));
             }
             self.handle_reports(&reports, ctx.view);
+            if self.skips_split && !is_every_lane_serving(&reports, ctx.view) {
+                self.begin_again(ctx.now);
+                continue;
+            }
             if self.skips_split {
                 self.backlog.update(&reports, ctx.now - began_at >= IN_REACH_PATIENCE);
                 if self.backlog.is_admitted(&reports, ctx.view) {
@@ -274,7 +301,8 @@ impl Operation for HearFromRegions {
                 }
             }
             let is_hopeless = is_cut_off(&reports) || is_split(&reports, |it| self.is_awaited(it, ctx.view));
-            let gives_up = is_hopeless && ctx.now - began_at >= CUT_OFF_PATIENCE;
+            self.split_since = is_hopeless.then(|| self.split_since.unwrap_or(ctx.now));
+            let gives_up = self.split_since.is_some_and(|since| ctx.now - since >= CUT_OFF_PATIENCE);
             if gives_up && self.skips_split {
                 let reached = || reports.iter().flat_map(|it| &it.regions).filter(|it| it.reachable);
                 let is_missing = |origin: &Origin| reached().all(|it| it.origin != *origin);
@@ -295,7 +323,9 @@ impl Operation for HearFromRegions {
     }
 
     fn take_progress(&mut self) -> bool {
-        std::mem::take(&mut self.backlog.has_shrunk)
+        let has_shrunk = std::mem::take(&mut self.backlog.has_shrunk);
+        let has_begun_again = std::mem::take(&mut self.has_begun_again);
+        has_shrunk || has_begun_again
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {

@@ -24,13 +24,13 @@ fn a_retired_regions_group_is_taken_over_only_with_the_commits_that_another_surv
 /// BUG-3114. The west's cards take about 25 s to bring it the entries that came before the group.
 #[test]
 fn a_region_that_is_copying_a_backlog_does_not_create_a_group_that_is_in_it() {
-    hire_while_copying(Shape::plain(2), (WEST, 250_000), |_| {});
+    hire_while_copying(Shape::plain(2), (WEST, 250_000), |_| {}, |_, _| {});
 }
 
 /// BUG-3634. East reaches one node of the third region, and the west only its others.
 #[test]
 fn nor_does_one_that_is_copying_it_through_different_nodes_of_a_third_region() {
-    hire_while_copying(Shape::plain(3), (EAST, 80_000), |world| {
+    let cut_again = |world: &mut World| {
         let [east, west, third] = [EAST, WEST, FAR].map(|it| world.nodes_of(it));
         for (ones, others) in [(&east[..], &west[..]), (&east, &third[1..]), (&west, &third[..1])] {
             for (one, other) in ones.iter().flat_map(|one| others.iter().map(move |other| (*one, *other))) {
@@ -38,11 +38,73 @@ fn nor_does_one_that_is_copying_it_through_different_nodes_of_a_third_region() {
                 world.cut(Party::Node(other), Party::Node(one));
             }
         }
-    });
+    };
+    hire_while_copying(Shape::plain(3), (EAST, 80_000), cut_again, |_, _| {});
 }
 
-/// The split heals but for what `cut_again` cuts.
-fn hire_while_copying(mut shape: Shape, (slow, bytes_per_s): (Origin, u64), cut_again: impl Fn(&mut World)) {
+/// BUG-4760.
+#[test]
+fn nor_does_one_whose_member_is_paused_meanwhile() {
+    for delay in [0, 400, 800].map(Duration::from_millis) {
+        disturb_while_copying(|world, member| {
+            world.run_for(delay);
+            world.pause_client(member.id);
+            world.run_for(Duration::from_secs(15));
+            world.resume_client(member.id);
+        });
+    }
+}
+
+/// BUG-4760. A node that wakes has heard from no region for as long as it slept.
+#[test]
+fn nor_does_one_whose_nodes_are_paused_meanwhile() {
+    for pause in [1500, 2000, 2500, 12_000].map(Duration::from_millis) {
+        disturb_while_copying(|world, _| {
+            world.nodes_of(WEST).into_iter().for_each(|node| world.pause(node, pause));
+            world.run_for(pause);
+        });
+    }
+}
+
+/// BUG-4760.
+#[test]
+fn nor_does_one_whose_nodes_restart_meanwhile() {
+    for outage in [0, 3, 12].map(Duration::from_secs) {
+        disturb_while_copying(|world, _| {
+            world.nodes_of(WEST).into_iter().for_each(|node| world.crash(node));
+            world.run_for(outage);
+            world.nodes_of(WEST).into_iter().for_each(|node| world.start(node));
+        });
+    }
+}
+
+/// BUG-4760. East counts as out of reach for only part of a second.
+#[test]
+fn nor_does_one_whose_source_is_briefly_paused_meanwhile() {
+    for delay in [0, 400, 800].map(Duration::from_millis) {
+        disturb_while_copying(|world, _| {
+            world.run_for(delay);
+            world.nodes_of(EAST).into_iter().for_each(|node| world.pause(node, Duration::from_millis(1800)));
+        });
+    }
+}
+
+/// Every link stays up, and the copying takes about a minute.
+fn disturb_while_copying(disturb: impl Fn(&mut World, &Process)) {
+    let meanwhile = |world: &mut World, member: &Process| {
+        world.run_for(Duration::from_secs(3));
+        disturb(world, member);
+    };
+    hire_while_copying(Shape::plain(2), (EAST, 100_000), |_| {}, meanwhile);
+}
+
+/// The split heals but for what `cut_again` cuts. `meanwhile` runs once the west's member has started.
+fn hire_while_copying(
+    mut shape: Shape,
+    (slow, bytes_per_s): (Origin, u64),
+    cut_again: impl Fn(&mut World),
+    meanwhile: impl Fn(&mut World, &Process),
+) {
     shape.limits.node_bytes_per_s = Some(100 << 20);
     let mut shop = Shop::in_world(World::new(shape, 1));
     shop.trade(2);
@@ -59,7 +121,8 @@ fn hire_while_copying(mut shape: Shape, (slow, bytes_per_s): (Origin, u64), cut_
     shop.world.mend_all();
     cut_again(&mut shop.world);
     shop.wait(1);
-    shop.hire(WEST);
+    let member = shop.hire(WEST);
+    meanwhile(&mut shop.world, &member);
     shop.wait(12);
     assert!(
         shop.run(WEST, async |client| client.describe_group("pay").await.unwrap().is_home()),
