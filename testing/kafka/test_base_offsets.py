@@ -1,13 +1,15 @@
 """An acknowledgement has its batch's offset, unless that can never be known (BUG-4570)."""
 
 import random
+import re
+import ssl
 import struct
 import time
 
 from conftest import Cluster
-from wire import LATEST, Connection, batch, one_topic
+from wire import LATEST, Connection, batch, one_topic, text
 
-DELETE_RECORDS = 21
+SASL_HANDSHAKE, DELETE_RECORDS, SASL_AUTHENTICATE = 17, 21, 36
 NO_OFFSET = -(1 << 32)
 
 
@@ -44,3 +46,28 @@ def test_after_a_trim_and_a_restart_only_a_trimmed_batch_has_no_offset(own_clust
     broker = restart(cluster)
     assert [broker.produce(topic, it) for it in batches] == [(0, NO_OFFSET), (0, 2), (0, 4)]
     assert broker.list_offsets(topic, LATEST) == [(0, 6)]
+
+
+def log_in(cluster: Cluster, token: str) -> Connection:
+    authority = re.findall(r"ssl\.ca\.location=(\S+)", (cluster.folder / "dev.log").read_text())[0]
+    broker, secret = Connection(cluster.bootstrap(), ssl.create_default_context(cafile=authority)), f"\0token\0{token}".encode()
+    broker.call(SASL_HANDSHAKE, 1, text("PLAIN"))
+    assert broker.call(SASL_AUTHENTICATE, 0, struct.pack(">i", len(secret)) + secret).take("h") == (0,)
+    return broker
+
+
+def test_a_retry_is_acknowledged_though_its_token_may_not_read(own_cluster) -> None:
+    """BUG-4763. After a restart, it takes a read to count the entries before a batch."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2", "--tls")
+    topic = cluster.create_topic()
+    token = cluster.run("token", "add", topic, "--append", topic).strip()
+    cluster.wait_until_healthy()
+    broker = log_in(cluster, token)
+    producer = broker.new_producer()
+    batches = {first: batch([b"a", b"b"], producer, first) for first in [0, 2, 4]}
+    assert [broker.produce(topic, it) for it in batches.values()] == [(0, 0), (0, 2), (0, 4)]
+    restart(cluster)
+    broker = log_in(cluster, token)
+    for first, stored in batches.items():
+        assert broker.produce(topic, stored) in [(0, first), (0, NO_OFFSET)]
+    assert broker.produce(topic, batch([b"c"], producer, 6)) == (0, 6)

@@ -34,12 +34,12 @@ pub async fn find<Run: Copy>(
 
 /// The broker asks again itself, since a producer without idempotence would store the batch twice.
 async fn persist(look_up: impl AsyncFn() -> Result<Option<u64>, ReadError>) -> Result<Option<u64>, Failure> {
-    use ReadError::{Damaged, Deleted, RolledBack, Trimmed, UnknownShard};
+    use ReadError::{Damaged, Deleted, Forbidden, RolledBack, Trimmed, UnknownShard};
     loop {
         match look_up().await {
             Ok(offset) => return Ok(offset),
-            // An offset is a count of entries, and those are gone.
-            Err(error @ (Trimmed { .. } | Damaged { .. } | Deleted(_) | UnknownShard(_))) => {
+            // An offset is a count of entries, and those are gone, or the token may not read them (BUG-4763).
+            Err(error @ (Trimmed { .. } | Damaged { .. } | Deleted(_) | UnknownShard(_) | Forbidden)) => {
                 warn!(%error, "a stored batch is given no offset");
                 return Ok(None);
             }
