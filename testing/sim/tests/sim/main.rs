@@ -61,6 +61,7 @@ mod operations;
 mod overload;
 mod overrule;
 mod overruled_admissions;
+mod overruled_erasures;
 mod overruled_keys;
 mod overruled_lanes;
 mod pacing;
