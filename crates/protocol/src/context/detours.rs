@@ -143,11 +143,15 @@ impl NodeContext {
         }
     }
 
-    /// A node that has only just been heard again is not told, since its channels connect one after another.
+    /// A node that has only just been heard again is not told, since its channels connect one after another. One that is heard
+    /// only by a detour is told, since it may still hear this one's control channel (BUG-4764).
     pub fn report_blockage(&mut self, to: NodeId) {
-        let is_steady =
-            |link: &Inbound| !link.is_silent(self.now) && self.now - link.heard_since >= LINK_SILENCE_TIMEOUT;
-        if self.flow.detours.inbound.get(&to).is_some_and(is_steady) {
+        let (now, detours) = (self.now, &self.flow.detours);
+        let is_steady = |link: &Inbound| match link.is_silent(now) {
+            true => detours.relay_from(now, to).is_some(),
+            false => now - link.heard_since >= LINK_SILENCE_TIMEOUT,
+        };
+        if detours.inbound.get(&to).is_some_and(is_steady) {
             self.send(to, self.detour(to, DetourMessage::Blocked));
         }
     }

@@ -160,6 +160,28 @@ fn a_region_serves_though_one_channel_of_a_link_is_cut() {
     }
 }
 
+/// BUG-4764. The node whose data channel is blocked hears the other only by a detour.
+#[test]
+fn a_region_serves_though_a_link_loses_its_data_channel_one_way_and_everything_the_other() {
+    let mut world = cluster(6);
+    let [from, to] = [1, 4].map(|lane| world.replicas(EAST, Lane(lane))[0]);
+    cut(&mut world, to, from, false);
+    world.run_for(2 * SECOND);
+    world.drop_messages(move |it| {
+        (it.from, it.to) == (Party::Node(from), Party::Node(to)) && it.peer_channel() == Some(Channel::Data)
+    });
+    let (session, mut appends) = (world.new_session(EAST), Vec::new());
+    for step in 0..40 {
+        // The driver takes this long to notice.
+        if step >= 6 {
+            world.give(from, Input::Link(to, LinkEvent::Blocked));
+        }
+        appends.push(world.append(session, &[1, 4]));
+        world.run_for(SECOND / 8);
+        assert!(step < 16 || world.acknowledged_stamp(appends[step - 16]).is_some(), "step {step}");
+    }
+}
+
 fn cut_apart(world: &mut World, these: &[NodeId], those: &[NodeId]) {
     for (one, other) in these.iter().flat_map(|one| those.iter().map(move |other| (*one, *other))) {
         cut(world, one, other, true);
