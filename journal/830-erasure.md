@@ -53,6 +53,6 @@ Those seeds catch planted 4343, 4592 and 4593, and scripts catch 4591, 4594 and 
 - An erasure that is ordered while disks are being purged begins that again, so a steady stream of orders keeps them all unfinished. A large disk needs them in batches.
 - The objects before an accepted loss are not rewritten, and the erasure waits for retention.
 - Atomic entries' other shards are found by the command, which reads the entries first. It cannot for a topic that is already deleted, or for trimmed entries. Servers see them too late, since compaction may have come first.
-- A lane that is overruled to a log with a decision from which a checkpoint had taken the bytes would send an empty entry to a participant that was overruled too.
+- A lane that is overruled to a log with a decision from which a checkpoint had taken the bytes sends an empty entry to a participant that was overruled too. In the script of that, no reader gets it ([900](900-an-independent-test-before-0.7.0.md)).
 - Python and HTTP have no call for it.
 - It has not been timed on a large disk, or under load.

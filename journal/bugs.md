@@ -617,6 +617,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4681](bug-4681-a-broker-kept-a-topics-old-configs.md) | low | fixed | A broker kept a topic's old configs |
 | [4740](bug-4740-a-consumer-kept-a-topics-old-codec.md) | low | fixed | A consumer kept a topic's old codec |
 | [4741](bug-4741-a-window-stayed-cautious.md) | low | fixed | A window stayed cautious for ever |
+| [4760](bug-4760-a-pause-was-taken-for-a-split.md) | critical | fixed | A pause was taken for a split, and a group was created twice |
+| [4762](bug-4762-a-failed-lookup-left-a-commit-at-0.md) | high | fixed | A failed lookup left a commit of 0 below the oldest offset |
+| [4763](bug-4763-a-producer-that-may-not-read-timed-out.md) | medium | fixed | A producer that may not read timed out on a stored batch |
+| [4764](bug-4764-a-blocked-channel-went-unreported-beside-a-cut.md) | medium | fixed | A blocked channel went unreported while the link's other direction was cut |
 
 <!-- end -->
 

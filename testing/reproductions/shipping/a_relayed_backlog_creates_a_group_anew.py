@@ -5,6 +5,7 @@ central's other nodes. Far is copying east's backlog by that path when a member 
 invoices those orders again. With `control`, only the links between east and far stay cut.
 """
 import os
+import re
 import time
 
 from billing import Biller, invoiced_twice
@@ -36,8 +37,11 @@ def case(folder):
     far = cluster.connect("far")
     assert wait_until(lambda: list(far.session().read(list(range(16)))), 15), "far gets nothing of east's"
     say("east's backlog is arriving in far, and a member starts there")
-    second = Biller(cluster, "far")
-    wait_until(lambda: second.done, 25)
+    second, logged = Biller(cluster, "far"), len(cluster.log("central-1").read_text())
+    if wait_until(lambda: second.done, 25):
+        # A relay that is short of CPU drops every link that it carries. That is a real split, in which both regions may work.
+        lost = re.findall(r'a link is down peer="(east-\d)" channel=Control', cluster.log("central-1").read_text()[logged:])
+        assert len(set(lost)) < 3, "the relay cut east off"
     cluster.limit_links(0)
     cluster.cut()
     time.sleep(7)
