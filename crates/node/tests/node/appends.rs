@@ -170,10 +170,17 @@ async fn the_last_entries_of_a_key_are_never_another_keys() {
     assert_eq!(success(port.get("/v1/read?topic=balances&last=1")).await["entries"][0]["key"], "bob");
 }
 
-/// BUG-4104. Lanes' clocks follow time, which would hide a missing barrier. But a head goes a little ahead on a client's
-/// word, so each order has a guard whose bookmark puts its lane 0.2 s ahead of the payment's.
+/// BUG-4104. A new epoch hides a missing barrier, and in about half of all clusters one comes in every round.
 #[tokio::test]
 async fn an_append_with_no_context_follows_what_was_read_through_another_node() {
+    for _ in 0..8 {
+        pay_for_orders_in_a_new_cluster().await;
+    }
+}
+
+/// Lanes' clocks follow time, which would hide a missing barrier. But a head goes a little ahead on a client's
+/// word, so each order has a guard whose bookmark puts its lane 0.2 s ahead of the payment's.
+async fn pay_for_orders_in_a_new_cluster() {
     const LEAD_TICKS: u64 = 3_000_000;
     let fixture = Fixture::plain(&[("east", 3)]).started();
     let (reader, writer) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "east-2").await);

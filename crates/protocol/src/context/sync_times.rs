@@ -78,4 +78,12 @@ mod tests {
         let fsyncs = [(0, 1), (50, 1), (100, 1), (150, 1), (200, 1), (300, 100), (400, 100)];
         assert_eq!(floors_ms(fsyncs)[6], Some(1));
     }
+
+    /// BUG-611.
+    #[test]
+    fn a_hiccup_after_a_lull_is_no_floor_until_it_has_lasted() {
+        let slack_ms = SLOW_DISK_SLACK.as_millis() as u64;
+        let fsyncs = [(0, 33), (50, 33), (100, 33), (250, 33)];
+        assert_eq!(floors_ms(fsyncs), [None, None, Some(slack_ms), Some(33)]);
+    }
 }
