@@ -382,6 +382,7 @@ Older entries use earlier words:
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
 | 860 | [One family of rigs for the scripts on real processes](860-one-rig.md) | In use |
+| 905 | [What releasing 0.7.0 checked](905-releasing-0.7.0.md) | A record |
 | 648 | [An independent test of the fixes to overrules, leases, retention and appends](648-testing-the-native-fixes.md) | A review |
 | 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
 | 900 | [An independent test of the last fixes before 0.7.0](900-an-independent-test-before-0.7.0.md) | A review |

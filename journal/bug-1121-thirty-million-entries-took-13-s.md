@@ -4,7 +4,7 @@
 
 **Kind.** Slow heals.
 
-**What happens.** A backlog of 30 million entries was readable 26 s after a heal, not 5, on 18 four-core servers a region. The p99 of local appends tripled meanwhile.
+**What happens.** A backlog of 31 million entries was readable 13 s after a heal, not 5, on 27 shared four-core servers a region. On one large machine, 30 million take 5 to 6 s.
 
 **How to avoid it.** Allow for it. Local appends and reads go on meanwhile.
 

@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** While a link inside a region is cut, a stall of all its other links for half a second can hold appends for over 2 s. That, or a shortage of CPU, can make a heal take as long.
+**What happens.** While a link inside a region is cut, a stall of all its other links for half a second can hold appends for over 2 s. That, or a shortage of CPU, can make a heal take as long. No test shows it reliably.
 
 **How to avoid it.** Mend the link that `status` names.
 
@@ -35,3 +35,6 @@ Why the region then needs 2 s is not traced. Nor are the last run's late heals. 
 
 **Tests.** `a_connection_that_is_cut_one_way_is_given_up_though_news_still_comes` and `a_node_that_has_news_for_a_silent_client_says_that_it_hears_nothing`, which failed without the fix.
 That script shows the rest, in some runs. One seed in sixteen times lasting cuts too.
+
+**The simulator does not show it.** A script cut each of a five-node region's 20 links one way, and 0.2, 1 or 3 s later held up every link for 0.55 s. Its atomic and keyed appends all ended within 0.65 s of the stall's start.
+So the cause probably lies in what the simulator lacks, such as sockets or a shortage of CPU. The script was not kept.

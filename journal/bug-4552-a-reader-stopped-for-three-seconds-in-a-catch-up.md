@@ -4,7 +4,7 @@
 
 **Kind.** Slow heals.
 
-**What happens.** Near the end of a catch-up at 6 million entries a second, one reader got nothing for about three seconds, and then went on. No entry was lost or out of order. It was seen once, in an experiment with larger windows than a node has.
+**What happens.** Near the end of a catch-up at 6 million entries a second, one reader got nothing for about three seconds, and then went on. No entry was lost or out of order. It was seen once, in an experiment with larger windows than a node has, and no test shows it.
 
 **How to avoid it.** No way is known.
 
