@@ -40,6 +40,7 @@ The time left follows from `retain_age`, or from how fast the log has grown towa
 
 Ten minutes is a judgment. A core frees about 40 MB a second, so if it costs what 300 GB of disk do, the break-even is nearer two hours. We stayed well short of that, since a small disk cannot grow.
 The price is disk: with retention of minutes, JSON takes about three times what it did, which is still within `retain_bytes`.
+It stays flat: three nodes at 100,000 a second, retaining 10 s, held 613 to 674 MB for 25 s, and no pack.
 
 A first version estimated one lifetime for the store, from all that it held. By reading, that never compacts a full log that has gone idle, since the estimate ages along with its segments.
 
@@ -60,6 +61,11 @@ A small program does: six writers each synced 64 KiB every 4 ms, while six other
 
 **A segment of large records is sampled in fewer places.** A sample is of whole records, which grow to megabytes when a node is behind. In a profile of an overloaded `full-load`, the background thread took 19% of the servers' CPU, mostly in zstd on random bytes, and hardly wrote.
 We infer that this was sampling. Records of 1 MB in a segment of 16 now cost one sample, and cost eight. The pacer is also charged what a sample really reads. The overload was not run again.
+
+## What was tried and left out
+
+**Freeing in steps of 1 MiB, and not 4,** won in the small program, and could not be shown to in the main job. With the old rule, one run had a p99 of 33.5: 12 to 15 in most seconds, and up to 135 for 15 s.
+The worst of those seconds had little freeing, so the disk itself may have slowed, but that run had no control. A step took 1.9 ms against 3.2, so freeing was slower too.
 
 ## What stands in the way
 
