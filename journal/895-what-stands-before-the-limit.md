@@ -52,7 +52,7 @@ Together they pass their unit tests, 30 seeds, and the simulator's scripts of co
 ## Wrong guesses
 
 - **That open agreements drive the feedback.** They were not among the 75 largest functions of an overloaded profile on four cores. Compaction was 19% of another. At full size a collapse adds 1.3 cores of reads from disk, 0.8 of background disk work, and 0.5 each of checksums, copies and receiving.
-- **That the protocol has a large cost left to find.** With the interval stretched to 50 ms, so that records are over half their full size, no step but ticks took more than 6% of the network threads' and engines' user time.
+- **That the protocol has a large cost left to find.** With the interval stretched to 50 ms, so that records are over half their full size, the network threads' and engines' user time was spread thin. These shares leave out ticks, which that overweighs.
   Decoding records took 5%, building them 5%, committing them 4%, the steps of atomic appends 3.5%, and checkpoints' states 0.7%. Of the allocator's time, the largest part is for received messages, at 2%.
 - **That reads' pages could simply take their checksums from their records,** as [subscriptions do](653-pages-as-slices.md). A record that rots in the cache would then fail every frame, and by the code a read is the way round that. Not built.
 
