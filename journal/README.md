@@ -147,6 +147,7 @@ Older entries use earlier words:
 | 480 | [Credit ahead of the load](480-credit-ahead-of-the-load.md) | In use |
 | 726 | [The start of a catch-up](726-the-start-of-a-catch-up.md) | In use |
 | 800 | [The roofline of a catch-up](800-the-roofline-of-a-catch-up.md) | A measurement |
+| 880 | [Following a catch-up's bottleneck](880-following-a-catch-ups-bottleneck.md) | A measurement |
 | 481 | [A delay that is not our queue](481-a-delay-that-is-not-our-queue.md) | Not in use |
 | 361 | [Where the protocol's time goes](361-where-the-protocols-time-goes.md) | In use |
 | 495 | [The cost that does not follow the bytes](495-the-cost-that-does-not-follow-the-bytes.md) | In use |
