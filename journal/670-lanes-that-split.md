@@ -31,6 +31,10 @@ Six nodes took 60,000 appends a second for 8 s, three times each in turn. That w
 | Founded so | 2.47 to 2.66 | 17.8 to 23.9 |
 | Grown from 3 (`grown_lanes`) | 2.47 to 2.63 | 15.8 to 23.0 |
 
+Later, 3 lanes grown to 6 peaked 8 and 11% below 6 that were founded so. **We suspected the tails, and a profile did not bear that out.** A tail of all a parent's present shards does name them one by one, where a founded lane's asks for all.
+But at 150,000 a second in two regions of six nodes, the subscriptions' own code had 0.6% of the servers' samples, against 0.4%. With the cache shrunk to 64 KiB, the disks' readers had 6.4% in both. Those were single profiles on four saturated cores.
+The gap is still untraced. A grown cluster keeps its founding stagger, so look next at the load of the busiest node.
+
 ## What was not obvious
 
 - **An unread split is no danger to "epochs without entries".** Retention and joining pass over remote epochs that no lane has an entry in, and would miss a lane that they do not know. But the split is itself an entry of the epoch lane, in the very first epoch that the new lane can use.
