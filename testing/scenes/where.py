@@ -16,7 +16,8 @@ import time
 import tomllib
 import urllib.request
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -46,7 +47,7 @@ CLASSES = {
 
 @dataclass
 class Sample:
-    """Totals so far, in seconds and by process, kind of thread and id, and what the nodes report."""
+    """Totals so far, in nanoseconds and by process, kind of thread and id, and what the nodes report."""
 
     at_s: float
     computing: Counter[Any] = field(default_factory=Counter)
@@ -69,13 +70,13 @@ def processes(load: int) -> dict[str, int]:
 
 def metrics_of(address: str) -> Counter[str]:
     """Each metric, summed over its labels, and the uncopied entries also by what they wait for."""
-    sums: Counter[Any] = Counter()
+    sums: dict[str, Any] = defaultdict(float)
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics", timeout=2) as page:
         for name, labels, value in re.findall(r"^sennit_(\w+)(\S*) (\S+)$", page.read().decode(), re.MULTILINE):
             sums[name] += float(value)
             if reason := re.search(r'waits_for="(\w+)"', labels):
                 sums[f"waits for {reason[1]}"] += float(value)
-    return sums
+    return Counter(sums)
 
 
 def take_sample(at_s: float, pids: dict[str, int], addresses: dict[str, str]) -> Sample:
@@ -89,21 +90,13 @@ def take_sample(at_s: float, pids: dict[str, int], addresses: dict[str, str]) ->
                 continue
             name, _, rest = stat.partition("(")[2].rpartition(")")
             thread = (process, re.sub(r"[- ]\d+$|(?<=load) .*", "", name), task.name)
-            computing_ns, runnable_ns, _ = map(int, times.split())
-            amounts: list[tuple[Any, float]] = [
-                (sample.computing, computing_ns / 1e9),
-                (sample.runnable, runnable_ns / 1e9),
-                (sample.in_kernel, int(rest.split()[12]) / TICKS_PER_S),
-            ]
-            for totals, seconds in amounts:
-                totals[thread] = seconds
+            sample.computing[thread], sample.runnable[thread], _ = map(int, times.split())
+            sample.in_kernel[thread] = int(rest.split()[12]) * 10**9 // TICKS_PER_S
             if rest.split()[0] != "R" and sleeps_in != "0":
                 sample.sleeps_in[thread] = sleeps_in.strip("_").removeprefix("do_")
-    for node, address in addresses.items():
-        try:
-            sample.metrics[node] = metrics_of(address)
-        except OSError:  # The run is over.
-            continue
+    with ThreadPoolExecutor(len(addresses)) as pool:  # An overloaded node is slow to answer.
+        answers = {node: pool.submit(metrics_of, address) for node, address in addresses.items()}
+    sample.metrics = {node: answer.result() for node, answer in answers.items() if not isinstance(answer.exception(), OSError)}
     return sample
 
 
@@ -158,10 +151,10 @@ def print_threads(samples: list[Sample], of_process: str) -> None:
         if thread[0] == LOAD or thread[0].startswith(of_process):
             kinds["*" * (thread[0] == LOAD) + thread[1]].append(thread)
     for kind, threads in sorted(kinds.items()):
-        cores = [sum(totals[thread] for thread in threads) / span_s for totals in (computing, in_kernel, runnable)]
+        cores = [sum(totals[thread] for thread in threads) / 1e9 / span_s for totals in (computing, in_kernel, runnable)]
         sleeps = Counter(sample.sleeps_in[thread] for sample in samples for thread in threads if thread in sample.sleeps_in)
         if cores[0] >= 0.1:
-            busiest = f"{computing[threads[0]] / span_s:.0%}+{runnable[threads[0]] / span_s:.0%}"
+            busiest = "+".join(f"{totals[threads[0]] / 1e9 / span_s:.0%}" for totals in (computing, runnable))
             places = (f"{place[:9]} {count / sleeps.total():.0%}" for place, count in sleeps.most_common(2) if count > sleeps.total() / 20)
             print(kind, len(threads), "{:.2f} ({:.2f}) {:.2f}".format(*cores), busiest, *places)
 
@@ -189,13 +182,13 @@ def print_slowest_seconds(figures: dict[str, Any], samples: list[Sample], warm_u
             continue
         first, last = during[0], during[-1]
         runnable, span_s = last.runnable - first.runnable, last.at_s - first.at_s
-        cores = (f"{seconds / span_s:.1f}" for seconds in (last.idle_s - first.idle_s, last.stolen_s - first.stolen_s, runnable.total()))
-        (process, kind, _), waited_s = runnable.most_common(1)[0]
+        totals_s = last.idle_s - first.idle_s, last.stolen_s - first.stolen_s, runnable.total() / 1e9
+        (process, kind, _), waited_ns = runnable.most_common(1)[0]
         p99s = (round(second[name] or 0) for name in ("append_p99_ms", "remote_delivery_p99_ms"))
-        print(f"{index}:", *p99s, *cores, process, kind, f"{waited_s / span_s:.0%}")
+        print(f"{index}:", *p99s, *(f"{total_s / span_s:.1f}" for total_s in totals_s), process, kind, f"{waited_ns / 1e9 / span_s:.0%}")
 
 
-def reached_s(progress: list[tuple[float, float]], shares: Iterable[float]) -> Iterator[str]:
+def reached_s(progress: Sequence[tuple[float, float]], shares: Iterable[float]) -> Iterator[str]:
     """When each share of the whole had been done."""
     (_, before), (_, after) = progress[0], progress[-1]
     return (f"{next(at_s for at_s, done in progress if done - before >= share * (after - before)):.2f}" for share in shares)
@@ -239,7 +232,7 @@ def main() -> None:
     parser.add_argument("scene", help="a scene's name, or a workload file")
     parser.add_argument("--program", type=Path, default=HERE / "../../target/release/sennit")
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where the nodes keep their data")
-    parser.add_argument("--profile", type=float, nargs=2, metavar=("FROM_S", "TO_S"), help="run perf then, counting from the warm-up's start")
+    parser.add_argument("--profile", type=float, nargs=2, metavar=("FROM_S", "TO_S"), help="when to run perf, from the warm-up's start")
     arguments, flags = parser.parse_known_args()
     file = scenes()[arguments.scene][0] if arguments.scene in scenes() else Path(arguments.scene)
     with tempfile.TemporaryDirectory(prefix="scene-", dir=arguments.dir) as folder:
