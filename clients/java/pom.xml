@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>sennit</groupId>
   <artifactId>sennit</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>A client of Sennit, a shared log, over its HTTP interface</description>
 
   <properties>
