@@ -1,8 +1,8 @@
 # 900: An independent test of the last fixes before 0.7.0
 
-2027-01-10. Status: a review. Its author wrote none of the code that it judged, but did write the four fixes below. Nobody else has checked those.
+2027-01-10. Status: a review. Its author wrote none of the code that it judged, but did write the five fixes below. Nobody else has checked those.
 
-It took 50 minutes on five cores of a busy machine, so it judged no time. It began at b9f7600f.
+It took an hour on five cores of a busy machine, so it judged no time. It began at b9f7600f.
 
 | Bug | What happened | Found by |
 |---|---|---|
@@ -10,13 +10,17 @@ It took 50 minutes on five cores of a busy machine, so it judged no time. It beg
 | [4762](bug-4762-a-failed-lookup-left-a-commit-at-0.md) | A failed lookup brought BUG-4181's skip back. | Reading that fix |
 | [4763](bug-4763-a-producer-that-may-not-read-timed-out.md) | A producer that may not read timed out on a stored batch. | Reading BUG-4570's fix |
 | [4764](bug-4764-a-blocked-channel-went-unreported-beside-a-cut.md) | One direction of a link never got a detour. | BUG-3587's script, starved |
+| [4765](bug-4765-a-relays-offer-was-taken-for-the-whole-backlog.md) | A region that copied through a third created a group anew. | BUG-3634's script, after the other fixes |
 
 ## The two scripts that had failed under overload
 
 To starve a cluster, all of its threads were put on one core at a high `nice`, beside a busy loop. That was done after the set-up, which otherwise fails first.
 
-**BUG-3634's script showed a real split.** At `nice` 14, 100 of 100 orders were invoiced twice. Within 2 s the relay had stalled: every link through it fell silent and stayed down, while far's direct control links stayed up.
-The group was created 8 s later, as promise 14 allows. The script now calls that a failed set-up. The run of [860](860-one-rig.md) left no logs, so whether it met this or BUG-4760 is unknown.
+**Starved, BUG-3634's script showed a real split.** At `nice` 14, 100 of 100 orders were invoiced twice. Within 2 s the relay had stalled: every link through it fell silent and stayed down, while far's direct control links stayed up.
+The group was created 8 s later, as promise 14 allows. The script now calls that a failed set-up.
+
+**A wrong guess** was that this and BUG-4760 settled it. With those mended, the script showed its bug again on busy cores, with no sign of a split, and that led to BUG-4765.
+The run of [860](860-one-rig.md) left no logs, so which of the three it met is unknown.
 
 **BUG-3587's script showed a real stall,** and no wrong answer.
 
@@ -37,7 +41,7 @@ A fix was written, in which a participant ignores such a decision until it has h
 
 | Fixes | How each was judged | Result |
 |---|---|---|
-| 4505, 4506, 4508, 4509, 4501 to 4504 | Their code was read. `testing/audit/overrules.py` ran under load with seeds 901 to 908: old, empty and whole disks, before and after splits, on founding, added and epoch lanes. | All eight passed. They have one region, so they cannot reach 4506's admissions, and do not aim at the others. |
+| 4505, 4506, 4508, 4509, 4501 to 4504 | Their code was read. `testing/audit/overrules.py` ran under load with seeds 901 to 908: old, empty and whole disks, before and after splits, on founding, added and epoch lanes. | All eight passed, as did seeds 911 and 912 with the first four fixes. They have one region, so they cannot reach 4506's admissions, and do not aim at the others. |
 | 4150, 4151 | Eleven nodes. A lane lost its disks, and was overruled while the lane with the other copies of 50 atomic entries was down. | Its reader was told, the other shard was whole, and the topic had a size. |
 | 4180 to 4186 | `OffsetFetch` was read, and `test_numbering.py` ran. | BUG-4762 |
 | 4570 | It was read, and tried with a token that may only append. | BUG-4763 |

@@ -621,6 +621,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4762](bug-4762-a-failed-lookup-left-a-commit-at-0.md) | high | fixed | A failed lookup left a commit of 0 below the oldest offset |
 | [4763](bug-4763-a-producer-that-may-not-read-timed-out.md) | medium | fixed | A producer that may not read timed out on a stored batch |
 | [4764](bug-4764-a-blocked-channel-went-unreported-beside-a-cut.md) | medium | fixed | A blocked channel went unreported while the link's other direction was cut |
+| [4765](bug-4765-a-relays-offer-was-taken-for-the-whole-backlog.md) | critical | fixed | A relay's offer was taken for the whole backlog, and a group was created twice |
 
 <!-- end -->
 

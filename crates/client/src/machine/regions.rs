@@ -11,7 +11,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{CopyReport, Epoch, EpochVector, Lane, MAX_ORIGINS, Origin, ReplicaReport, Report, Time};
+use sennit_wire::{
+    CopyReport, Epoch, EpochVector, Lane, MAX_ORIGINS, Origin, RegionReport, ReplicaReport, Report, Time,
+};
 
 use super::view::View;
 use super::{GatherReports, OpContext, Operation};
@@ -68,10 +70,17 @@ struct Backlog {
     end: Option<EpochVector>,
     /// The newest entry's epoch in each copy.
     copied: BTreeMap<(Lane, Origin), Epoch>,
+    /// When an awaited region was last out of direct reach.
+    relayed_at: Time,
     has_shrunk: bool,
 }
 
 impl Backlog {
+    /// A third region offers only what it has copied so far, so that says nothing of where the backlog ends (BUG-4765).
+    fn record_relayed(&mut self, now: Time) {
+        (self.relayed_at, self.end) = (now, None);
+    }
+
     fn update(&mut self, reports: &[Report], is_out_of_patience: bool) {
         let mut offered = EpochVector::default();
         for replica in reports.iter().flat_map(|it| &it.replicas) {
@@ -258,10 +267,13 @@ fn is_cut_off(reports: &[Report]) -> bool {
 
 /// Whether some region that is `awaited` is beyond a split: the regions in reach have no path to any of the others.
 fn is_split(reports: &[Report], awaited: impl Fn(Origin) -> bool) -> bool {
+    unreached(reports).all(|it| it.has_no_path) && unreached(reports).any(|it| awaited(it.origin))
+}
+
+/// What the nodes say of the living regions that none of them reaches directly.
+fn unreached(reports: &[Report]) -> impl Iterator<Item = &RegionReport> {
     let living = || reports.iter().flat_map(|it| &it.regions).filter(|it| !it.retired);
-    let mut missing =
-        living().filter(|it| !living().any(|other| other.origin == it.origin && other.reachable));
-    missing.clone().all(|it| it.has_no_path) && missing.any(|it| awaited(it.origin))
+    living().filter(move |it| !living().any(|other| other.origin == it.origin && other.reachable))
 }
 
 impl Operation for HearFromRegions {
@@ -295,7 +307,11 @@ impl Operation for HearFromRegions {
                 continue;
             }
             if self.skips_split {
-                self.backlog.update(&reports, ctx.now - began_at >= IN_REACH_PATIENCE);
+                if unreached(&reports).any(|it| self.is_awaited(it.origin, ctx.view)) {
+                    self.backlog.record_relayed(ctx.now);
+                }
+                let in_reach_for = ctx.now - began_at.max(self.backlog.relayed_at);
+                self.backlog.update(&reports, in_reach_for >= IN_REACH_PATIENCE);
                 if self.backlog.is_admitted(&reports, ctx.view) {
                     return Some(Ok(()));
                 }

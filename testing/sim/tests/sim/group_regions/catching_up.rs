@@ -42,6 +42,21 @@ fn nor_does_one_that_is_copying_it_through_different_nodes_of_a_third_region() {
     hire_while_copying(Shape::plain(3), (EAST, 80_000), cut_again, |_, _| {});
 }
 
+/// BUG-4765. The third region has only part of the backlog when the member's patience ends, and the west soon has that part.
+#[test]
+fn nor_does_one_whose_relay_is_itself_still_copying_it() {
+    let cut_again = |world: &mut World| {
+        for one in world.nodes_of(EAST).into_iter().map(Party::Node) {
+            for other in world.nodes_of(WEST).into_iter().map(Party::Node) {
+                world.cut(one, other);
+                world.cut(other, one);
+            }
+        }
+    };
+    let meanwhile = |world: &mut World, _: &Process| world.run_for(Duration::from_secs(40));
+    hire_while_copying(Shape::plain(3), (EAST, 50_000), cut_again, meanwhile);
+}
+
 /// BUG-4760.
 #[test]
 fn nor_does_one_whose_member_is_paused_meanwhile() {
