@@ -16,5 +16,6 @@ A reader of a hot spot's shard fell 15 s behind at 40 MB/s. In six runs of a hot
 **Wrong guess.** We had blamed the cursors that leave and join subscriptions. With a head paused every two seconds, those repeated a tenth at most.
 
 **What is left.** A reservation that outlasts three times the limit still doubles what is fetched. A cursor still has one job at the disk, and reads from one replica.
+On [overloaded machines](875-where-the-time-goes-on-81-machines.md#did-3-million-hold), the hottest readers still fell up to 22 s behind, though they regained ground.
 
 **Tests.** One for each cause, in `testing/sim/tests/sim/hot_readers.rs`.

@@ -10,5 +10,5 @@
 
 **How it showed.** In one of four runs of `catch-up-full` ([800](800-the-roofline-of-a-catch-up.md)), everything was admitted about 5.5 s after the heal. The last reader finished at 8.2 s, and a local entry waited 3,031 ms. No append took over 67 ms. The load ended at 6 s.
 
-**Cause.** It is not traced. The client repeats a read after 3 s if the replica has said that its page is delayed, and a replica answers a waiting read after 2 s. So a page or a wake-up was probably missed. Reading both ends showed no such path.
+**Cause.** It is not traced. The client repeats a read after 3 s if the replica has said that its page is delayed, and a replica answers a waiting read after 2 s. So a page or a wake-up was probably missed. Reading both ends, twice, showed no such path, and the simulated hot readers of BUG-4541 showed no such stop.
 TCP's timers also come to 3 s after four tries (0.2, 0.4, 0.8 and 1.6), so read `/proc/net/netstat` beside the next runs. Smaller catch-ups on four cores had 73 probes of a closed window, and no timeout.
