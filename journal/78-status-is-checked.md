@@ -21,7 +21,8 @@ Both call the code that `sennit status` calls.
 | It becomes healthy | After every seed | After the run |
 
 The chaos run could have used its tails. But a tail may be late for reasons of its own, so it cannot show that an entry was
-missing. A read to the end can, by promise 5.
+missing. A read to the end can, by promise 5. What the epoch lane writes is given to no reader, so the run
+[times that by the lane's tip](bug-4790-the-chaos-run-took-a-mark-for-a-false-lag.md).
 
 Lag that `status` marks as estimated is not judged, nor is the lag of a region whose wall clock has jumped.
 

@@ -10,6 +10,7 @@
 //! is audited and turned into [`Figures`]. `docs/BENCHMARKS.md` is the guide.
 
 mod actor;
+mod bookkeeping;
 mod check;
 mod faults;
 mod load;

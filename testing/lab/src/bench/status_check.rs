@@ -1,5 +1,5 @@
 //! Holds `sennit status` to the truth during a chaos run. The truth is what the operating system says of
-//! the nodes' processes, and what a reader in each region is given. None of it comes from a node's report.
+//! the nodes' processes, and what a reader in each region is given.
 //!
 //! ```text
 //! each round:   processes ─▶ Status::gather ─▶ processes ─▶ in every region, read all shards to the end
@@ -8,6 +8,8 @@
 //! A read to the end gives all that was readable when it began. So an entry that its own region gave in an
 //! earlier round, and that another lacks after this one, was missing when the status was taken. And what a
 //! region gave in an earlier round was not. Those two facts bound the lag from below and from above.
+//!
+//! Lag also counts [bookkeeping](super::bookkeeping), which no reader is given. That alone is learnt from nodes' reports.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use sennit_wire::{Epoch, EpochVector, Lane, Origin};
 use tokio::time::{sleep, timeout};
 
 use super::BenchError;
+use super::bookkeeping::Bookkeeping;
 use super::run::Run;
 use crate::cluster::LocalCluster;
 
@@ -34,9 +37,10 @@ const STEADY_FOR: Duration = Duration::from_secs(3);
 
 pub(super) struct StatusCheck {
     cluster: Arc<LocalCluster>,
-    /// Both are indexed by origin.
+    /// All three are indexed by origin.
     clients: Vec<Client>,
     regions: Vec<RegionReader>,
+    bookkeeping: Vec<Bookkeeping>,
     healthy_since: Option<Instant>,
     healthy_verdicts: u64,
     /// How many lags were bounded from below by more than the tolerance.
@@ -124,6 +128,7 @@ impl StatusCheck {
             cluster,
             clients: try_join_all(run.cluster.origins().map(connect)).await?,
             regions: run.cluster.origins().map(reader).collect(),
+            bookkeeping: run.cluster.origins().map(|_| Bookkeeping::default()).collect(),
             healthy_since: None,
             healthy_verdicts: 0,
             long_lags: 0,
@@ -163,9 +168,19 @@ impl StatusCheck {
 
     async fn judge_round(&mut self, run: &Run) -> Status {
         let had: Vec<_> = self.regions.iter().map(|region| region.newest).collect();
+        let admitted: Vec<_> = self.bookkeeping.iter().map(|it| it.admitted).collect();
         let (stopped_before, asked) = (self.stopped_nodes(), Instant::now());
-        let status = Status::gather(&self.clients).await;
-        let (answered, stopped) = (Instant::now(), &stopped_before & &self.stopped_nodes());
+        let gather = async {
+            let status = Status::gather(&self.clients).await;
+            (status, Instant::now(), &stopped_before & &self.stopped_nodes())
+        };
+        let looks = join_all(self.clients.iter().map(Client::reports));
+        let ((status, answered, stopped), looks) = tokio::join!(gather, looks);
+        for ((bookkeeping, client), reports) in self.bookkeeping.iter_mut().zip(&self.clients).zip(looks) {
+            let lane = client.cluster().layout().epoch_lane();
+            let replicas = reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.replicas);
+            bookkeeping.record(asked, replicas.filter(|it| it.lane == lane));
+        }
         let reads =
             self.regions.iter_mut().zip(&self.clients).map(|(region, client)| region.catch_up(client));
         let has_ended = join_all(reads).await;
@@ -177,8 +192,11 @@ impl StatusCheck {
             let (origin, to) = (&self.regions[usize::from(from.0)], usize::from(to.0));
             let written = origin.surely_written_by(self.regions[to].newest[from]).filter(|_| has_ended[to]);
             let least = written.map_or(Duration::ZERO, |by| asked.saturating_duration_since(by));
-            let most =
-                origin.surely_unwritten_at(had[to][from]).map(|at| answered.saturating_duration_since(at));
+            let unwritten = self.bookkeeping[usize::from(from.0)].surely_unwritten_at(
+                admitted[to][from].max(had[to][from]),
+                origin.surely_unwritten_at(had[to][from]),
+            );
+            let most = unwritten.map(|at| answered.saturating_duration_since(at));
             self.long_lags += u64::from(least > TOLERANCE);
             let subject = format!("{} to {}", lag.from, lag.to);
             lies.extend(judge_lag(&status, lag, least, most).map(|lie| (subject, lie)));
@@ -207,13 +225,13 @@ impl StatusCheck {
     }
 }
 
-/// The oldest missing entry's true age is from `least` to `most`.
+/// The true age of the oldest missing entry or bookkeeping is from `least` to `most`.
 fn judge_lag(status: &Status, lag: &Lag, least: Duration, most: Option<Duration>) -> Option<String> {
     let told = Duration::from_millis(lag.lag_ms);
     if told + TOLERANCE < least {
         Some(format!("it shows a lag of {told:?}, and an entry has been missing for {least:?}"))
     } else if let Some(most) = most.filter(|most| told > (*most + TOLERANCE).mul_f64(1.05)) {
-        Some(format!("it shows a lag of {told:?}, and no missing entry is older than {most:?}"))
+        Some(format!("it shows a lag of {told:?}, and nothing that is missing is older than {most:?}"))
     } else if status.healthy && least > Status::MAX_HEALTHY_LAG + TOLERANCE {
         Some(format!("it is healthy, and an entry has been missing for {least:?}"))
     } else {

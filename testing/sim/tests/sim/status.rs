@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sennit::status::{Lag, Stage};
+use sennit::{Start, Until};
 use sennit_protocol::messages::{HistoryMessage, Message};
 use sennit_sim::{Death, Envelope, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
@@ -191,6 +192,42 @@ fn entries_that_went_through_a_relay_are_not_lag() {
     append(&mut world, 0);
     world.run_for(Duration::from_secs(5));
     assert_eq!((lag_to(&world, "far").lag_ms, exported_lag_ms(&world, FAR)), (0, 0));
+    assert_lag_ends(world);
+}
+
+/// BUG-4790. East marks the order in which it admitted the others' entries, and central needs that for its backup.
+#[test]
+fn a_mark_of_order_is_lag_though_readers_lack_nothing() {
+    let mut world = watched(Shape::plain(3));
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(2));
+    let central = Vec::from_iter(world.nodes_of(CENTRAL).into_iter().map(Party::Node));
+    for region in [CENTRAL, FAR] {
+        let session = world.new_session(region);
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+    }
+    world.run_for(Duration::from_millis(400));
+    assert_eq!(lag_to(&world, "central").lag_ms, 0);
+    world.drop_messages(move |it| it.shipment().is_some() && central.contains(&it.to));
+    world.run_for(Duration::from_secs(2));
+
+    let readers = [EAST, CENTRAL].map(|region| {
+        let session = world.new_session(region);
+        world.read(session, &[0], Start::Oldest, Until::End)
+    });
+    world.run_for(Duration::from_millis(200));
+    assert_eq!(readers.map(|reader| world.reading(reader).delivered.len()), [3, 3]);
+    let lag = lag_to(&world, "central");
+    assert!(!lag.estimated && lag.lag_ms > 1000 && lag.entries == 0, "{lag:?}");
+
+    let newest_entry = |lane| {
+        let head = world.server(world.replicas(EAST, lane)[0]).unwrap();
+        head.report().replicas.iter().find(|it| it.lane == lane).unwrap().tip.newest_entry
+    };
+    let layout = world.layout();
+    assert!(layout.data_lanes().all(|lane| newest_entry(lane) < newest_entry(layout.epoch_lane())));
+    world.clear_filter();
     assert_lag_ends(world);
 }
 
