@@ -21,5 +21,6 @@ In every other case the upper bound is what it was. So are the lower bound, the 
 
 **Tests.** `a_mark_of_order_is_lag_though_readers_lack_nothing` makes the same state in the simulator, whose own check accepts it. The tests in `testing/lab/src/bench/bookkeeping.rs` hold the new bound. Mutant 4790.
 With real processes, a chaos run of 40 s with 2 appends a second, one lane and a round trip of 1.4 s gave 4 such violations before the change, and none after it.
+With a second added to the epoch lane's lag in `status`, the new check failed that run on all 6 pairs of regions.
 
 **Limit.** The epochs of bookkeeping come from nodes' reports, though not from the ages in them. A tip that was falsely reported would pass here. The simulator compares lag with the true log.
