@@ -126,6 +126,8 @@ pub struct Segment {
     pub counted_ms: u64,
     /// The size of some of its records in a pack, and their size as records. A segment's come from a sample.
     pub compression: Option<(u64, u64)>,
+    /// That sample was of so few places that one odd record may have decided it.
+    pub is_thinly_sampled: bool,
     /// Since when cutoffs may have passed more of it than `surviving` allows for.
     pub cut_ms: Option<u64>,
     /// The packed size of a sample without what cutoffs have passed, and with it. None if they had passed nothing.

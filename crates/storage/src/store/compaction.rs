@@ -108,8 +108,12 @@ impl Store {
             Some(BackgroundJob::Shorten(self.begin_shortening(number)))
         } else {
             unsampled.map(|number| {
-                self.catalog.segment(number).cut_ms = None;
-                BackgroundJob::Sample(number, self.spans_to_sample(number), self.limits(), self.drop_rules())
+                let count = self.sample_count(number);
+                let segment = self.catalog.segment(number);
+                segment.compression.take_if(|_| segment.is_thinly_sampled);
+                (segment.cut_ms, segment.is_thinly_sampled) = (None, count < SAMPLES);
+                let spans = self.spans_to_sample(number, count);
+                BackgroundJob::Sample(number, spans, self.limits(), self.drop_rules())
             })
         }
     }
@@ -122,7 +126,16 @@ impl Store {
                 || (self.is_over_retained_bytes() && self.expiry(segment) == Expiry::Whole)
         };
         let may_pay = || self.is_due(segment) && !self.is_left_to_retention(segment);
-        (segment.compression.is_none() && may_pay()) || segment.cut_ms.is_some_and(is_cut_due)
+        let is_unknown =
+            segment.compression.is_none() || (segment.is_thinly_sampled && self.merits_full_sample(segment));
+        (is_unknown && may_pay()) || segment.cut_ms.is_some_and(is_cut_due)
+    }
+
+    /// Whether a wrong verdict on the segment would be costly, since the disk is full or the segment is here to stay (BUG-4816).
+    fn merits_full_sample(&self, segment: &Segment) -> bool {
+        let age_ms = u128::from(self.wall_ms.abs_diff(segment.rolled_ms()));
+        let payback = self.options.compact_after.map(|period| period.saturating_mul(PAYBACK_PERIODS));
+        self.needs_room() || payback.is_some_and(|payback| age_ms >= payback.as_millis())
     }
 
     /// The segments that are in use, and could be deleted if they were not.
@@ -371,6 +384,9 @@ impl Store {
         if segment.id.is_pack || self.catalog.pieces_in(number).any(|(it, _)| self.cutoffs(it).version > 0) {
             return SAMPLES;
         }
+        if self.merits_full_sample(segment) {
+            return SAMPLES;
+        }
         // The mean size of the record that a place falls in.
         let weighted =
             segment.extents.iter().map(|it| (it.bytes / (it.last - it.first + 1)).saturating_mul(it.bytes));
@@ -380,9 +396,8 @@ impl Store {
     }
 
     /// Spans that begin at even steps through the segment's records.
-    fn spans_to_sample(&self, number: u64) -> Vec<Span> {
+    fn spans_to_sample(&self, number: u64, count: u64) -> Vec<Span> {
         let live_bytes: u64 = self.catalog.pieces_in(number).map(|(_, piece)| piece.bytes.max(1)).sum();
-        let count = self.sample_count(number);
         let mut places = (0..count).map(|sample| live_bytes * (2 * sample + 1) / (2 * count)).peekable();
         let (mut spans, mut start) = (Vec::new(), 0);
         for (_, piece) in self.catalog.pieces_in(number) {

@@ -186,6 +186,48 @@ fn large_records_are_sampled_in_few_places() {
     assert!((1..2 << 20).contains(&rig.store.compaction_bytes()));
 }
 
+/// A segment of large records that all compress, but for those in its middle, where its only sample fell (BUG-4816).
+fn misjudged() -> Rig<MeteredDisk> {
+    let record = |index| match index {
+        8 | 9 => noise(index, 0..10, 100_000),
+        _ => {
+            let mut chunks = ChunksBuilder::default();
+            (0..10).for_each(|it| chunks.add(Shard(it), clock(REMOTE, index), None, vec![7; 100_000].into()));
+            Record::build(header(REMOTE, index), b"", &mut chunks)
+        }
+    };
+    let mut rig = Rig::open(MeteredDisk::default(), Options::default(), 0);
+    rig.add_each(&Vec::from_iter((1..=16).map(record)), 0);
+    rig.pass_a_minute();
+    assert!(rig.files(".pack").is_empty() && rig.store.compaction_bytes() > 0);
+    rig
+}
+
+#[test]
+fn a_thin_sample_does_not_keep_a_disk_full() {
+    let mut rig = misjudged();
+    rig.store.set_cramped(true);
+    rig.pass(1000);
+    assert!((2_000_000..3_000_000).contains(&rig.bytes(".pack")), "{:?}", rig.disk.list());
+}
+
+#[test]
+fn a_thin_sample_does_not_decide_for_a_segment_that_stays() {
+    let mut rig = misjudged();
+    (0..10).for_each(|_| rig.pass_a_minute());
+    assert!((2_000_000..3_000_000).contains(&rig.bytes(".pack")), "{:?}", rig.disk.list());
+}
+
+#[test]
+fn a_thin_sample_is_followed_by_only_one_full_one() {
+    let mut rig = Rig::open(MeteredDisk::default(), Options::default(), 0);
+    rig.add_each(&Vec::from_iter((1..=16).map(|index| noise(index, 0..10, 100_000))), 0);
+    rig.pass_a_minute();
+    rig.store.set_cramped(true);
+    (0..10).for_each(|_| rig.pass_a_minute());
+    assert!((9_000_000..10_000_000).contains(&rig.store.compaction_bytes()));
+}
+
 #[test]
 fn the_log_never_waits_behind_a_whole_index_or_pack() {
     let mut rig = Rig::open(MeteredDisk::default(), Options { cache_bytes: 0, ..Options::default() }, 0);
