@@ -57,6 +57,7 @@ const SMALL_ANSWER_BYTES: u64 = 256 << 10;
 pub fn adjust(options: ClientOptions) -> ClientOptions {
     options.timeout(HTTP_REQUEST_TIMEOUT).tune(|tuning| {
         tuning.reader_bytes = READER_BYTES;
+        tuning.has_room_for_held_entries = false;
         tuning.filters_tails_itself = true;
         // Each request brings its own context, and nobody could tell this client to connect again.
         tuning.stops_on_rollback = false;

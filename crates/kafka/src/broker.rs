@@ -85,6 +85,7 @@ impl Broker {
 pub fn adjust(options: ClientOptions) -> ClientOptions {
     options.timeout(REQUEST_TIMEOUT).tune(|tuning| {
         tuning.reader_bytes = READER_BYTES;
+        tuning.has_room_for_held_entries = false;
         tuning.min_window_bytes = READER_BYTES;
         tuning.has_precise_timer = true;
         // Nobody could tell this client to connect again.

@@ -20,9 +20,11 @@ pub struct Tuning {
     pub lane_bytes: usize,
     /// The same for all lanes together. Each lane keeps a small share that the others cannot take.
     pub client_bytes: usize,
-    /// About how much one reader fetches ahead, over all of its cursors. Entries that wait behind an undecided atomic append
-    /// may take twice as much again.
+    /// About how much one reader fetches ahead, over all of its cursors.
     pub reader_bytes: usize,
+    /// Whether entries that wait behind an undecided atomic append may take twice `reader_bytes` beside that, which spares a busy
+    /// reader fetching them twice. Turn it off in a gateway that budgets its readers' memory.
+    pub has_room_for_held_entries: bool,
     /// The size of a page. A replica sends several without waiting for the reader. A fast tail that has fallen behind gets
     /// pages of up to four times this.
     pub page_bytes: usize,
@@ -55,6 +57,7 @@ impl Default for Tuning {
             lane_bytes: 8 << 20,
             client_bytes: 32 << 20,
             reader_bytes: 64 << 20,
+            has_room_for_held_entries: true,
             page_bytes: 512 << 10,
             min_window_bytes: 128 << 10,
             patience: Duration::from_millis(1),

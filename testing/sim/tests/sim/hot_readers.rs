@@ -7,7 +7,7 @@ use std::time::Duration;
 use sennit::{Start, Until};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{AppendId, ReaderId, SessionId, Shape, World};
-use sennit_wire::Origin;
+use sennit_wire::{Origin, Request};
 
 const EAST: Origin = Origin(0);
 const MS: Duration = Duration::from_millis(1);
@@ -97,4 +97,42 @@ fn a_tail_is_sent_entries_once_though_slow_atomic_appends_hold_them_back() {
     assert!(share < 1.1, "it was sent {share:.2} times the entries' bytes");
     scene.world.clear_filter();
     scene.world.finish();
+}
+
+/// How much a tail with a limit of 1 MiB takes in behind one undecided atomic append, before it only looks ahead.
+fn bytes_kept_behind_a_reservation(has_room_for_held_entries: bool) -> usize {
+    let mut shape = Scene::shape(MS);
+    (shape.client.reader_bytes, shape.client.has_room_for_held_entries) =
+        (1 << 20, has_room_for_held_entries);
+    let mut scene = Scene::new(shape, 10_000);
+    let (reader, atomic_writer) = (scene.follow(), scene.world.new_session(EAST));
+    scene.world.run_for(100 * MS);
+    scene.world.delay_messages(
+        500 * MS,
+        |it| matches!(it.to_head(), Some((_, HeadMessage::ClockUpdate { steps, .. })) if !steps.is_empty()),
+    );
+    let (kept_bytes, mut sent_bytes) = (Rc::new(Cell::new(None)), 0);
+    let kept = kept_bytes.clone();
+    scene.world.watch(move |it| {
+        sent_bytes += it.read_bytes();
+        if sent_bytes > 0 && matches!(it.request(), Some(Request::Read(read)) if read.window_bytes == 0) {
+            kept.update(|kept| kept.or(Some(sent_bytes)));
+        }
+    });
+    scene.world.append(atomic_writer, &[0, 1]);
+    while kept_bytes.get().is_none() && scene.appends.len() < 2000 {
+        scene.append_for_ms(1);
+    }
+    let delivered_bytes = scene.world.reading(reader).delivered.len() * scene.entry_bytes;
+    let kept_bytes = kept_bytes.get().expect("it looks ahead") - delivered_bytes;
+    scene.world.clear_filter();
+    scene.world.finish();
+    kept_bytes
+}
+
+/// The gateways budget their memory by that limit (BUG-4815).
+#[test]
+fn a_tail_without_room_for_held_entries_keeps_to_its_limit() {
+    let [without, with] = [false, true].map(bytes_kept_behind_a_reservation);
+    assert!(without < 5 << 18 && with > 5 << 19, "it keeps {without} bytes, and {with} with room");
 }

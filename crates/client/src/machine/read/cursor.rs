@@ -1,6 +1,6 @@
 //! A cursor: a reader's place in one stream, and the read that keeps its buffer filled.
 //!
-//! A reservation keeps the watermark back while entries pile up behind it. Those get [room of their own](HELD_ROOM).
+//! A reservation keeps the watermark back while entries pile up behind it. Those may get [room of their own](HELD_ROOM).
 //! If that fills too, the cursor looks ahead for just the entries that end reservations, and then goes back:
 //!
 //! ```text
@@ -107,6 +107,8 @@ pub struct Cursor {
     /// Holds at or below this have been ended by looking ahead.
     found_through: Stamp,
     limit_bytes: usize,
+    /// [`HELD_ROOM`], or zero if its client allows none.
+    held_room: usize,
     page_bytes: usize,
     received: RateWindow,
     lease: Option<ReadLease>,
@@ -155,6 +157,7 @@ impl Cursor {
             found_ahead: (0, Stamp::ZERO),
             found_through: Stamp::ZERO,
             limit_bytes,
+            held_room: if ctx.view.tuning.has_room_for_held_entries { HELD_ROOM } else { 0 },
             page_bytes: ctx.view.tuning.page_bytes,
             received: RateWindow::new(WINDOW_PERIOD),
             lease: None,
@@ -272,7 +275,7 @@ impl Cursor {
 
     /// How much more its buffer may take.
     fn spare_bytes(&self) -> usize {
-        let held_bytes = self.buffer.bytes_above(self.watermark).min(HELD_ROOM * self.limit_bytes);
+        let held_bytes = self.buffer.bytes_above(self.watermark).min(self.held_room * self.limit_bytes);
         (self.limit_bytes + held_bytes).saturating_sub(self.buffer.bytes())
     }
 
