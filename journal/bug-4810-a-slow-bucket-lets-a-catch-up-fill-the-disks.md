@@ -16,6 +16,7 @@ Lane 1 was placed anew for a full disk nine times. Of the 22 objects that centra
 
 | Cores | Change | Threads ran | They waited for a core | A job of the backup, on average | Outcome |
 |---|---|---|---|---|---|
+| Five, less busy | None | 63 s | 365 s | | Caught up in 18 s |
 | Five, shared | None | 78 s | 596 s | | Caught up in 34 s |
 | Five, shared | None | 78 s | 574 s | | Caught up in 35 s |
 | Two, shared | None | 82 s | 1,085 s | 0.8 s, after 0.4 s in its queue | Timed out |
