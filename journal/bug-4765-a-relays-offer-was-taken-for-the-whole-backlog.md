@@ -11,9 +11,9 @@ But a third region offers only what it has copied so far. If the group was in th
 
 **Cost.** If a region is reached only through another, and has a lane down so that it cannot answer, no group is created while other entries keep arriving.
 
-**What is left.** A path that brings no entry for 10 s still counts as a split, as BUG-3114's fix has it, though it is up. The test first had a link of 30 kB/s, which brought an entry of 50 kB every 10.2 s, and **that still does the work twice.**
-Its link now has 50 kB/s, at which it fails without this fix. Counting entries as progress, in place of epochs, was tried, and changed nothing.
+**What that left,** until [BUG-4766](bug-4766-a-slow-region-was-taken-for-split-off.md)'s fix replaced this one. A path that brought no entry for 10 s still counted as a split. The test first had a link of 30 kB/s, which brought an entry of 50 kB every 10.2 s, and that still did the work twice.
+Its link was given 50 kB/s, at which it fails without this fix. Counting entries as progress, in place of epochs, was tried, and changed nothing.
 
 From reading: a region that is in direct reach may still be copied from a third, which may lag. And one epoch that takes over 10 s to copy looks like no progress.
 
-**Test.** `nor_does_one_whose_relay_is_itself_still_copying_it`, with mutant 4765.
+**Test.** `nor_does_one_whose_relay_is_itself_still_copying_it`. Its mutant went with the code that it changed.

@@ -11,9 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{
-    CopyReport, Epoch, EpochVector, Lane, MAX_ORIGINS, Origin, RegionReport, ReplicaReport, Report, Time,
-};
+use sennit_wire::{CopyReport, Epoch, Lane, MAX_ORIGINS, Origin, ReplicaReport, Report, Time};
 
 use super::view::View;
 use super::{GatherReports, OpContext, Operation};
@@ -25,11 +23,11 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// It gives up once the reports have shown a split for this long. That may be just healed, or the nodes just started or woken.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A poll that is so much later than was due shows that the client has been paused.
+/// A poll that is so much later than was due shows that the client has been paused, and may have missed a heal.
 const LATE_POLL: Duration = Duration::from_secs(1);
 
-/// How long [`HearFromRegions::within_reach`] waits for an answer from a region that is in reach, whatever the client's
-/// timeout. It then waits only for the [`Backlog`], and gives up once none of that has come for as long.
+/// After this long, [`HearFromRegions::within_reach`] takes a region's [own offer](own_offer) for its answer. It fails once
+/// nothing has come for twice as long, whatever the client's timeout. That shows no split, so its caller must ask again (BUG-4766).
 const IN_REACH_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Ends once readers here can get all that each other region had written when it admitted a local epoch, and all that
@@ -41,8 +39,6 @@ pub struct HearFromRegions {
     /// Set if the epoch is another client's, and may be [too old](Self::is_too_late).
     until_ms: Option<u64>,
     began_at: Option<Time>,
-    /// Whether it has [begun again](Self::begin_again) since its deadline was last moved.
-    has_begun_again: bool,
     /// Since when every round of reports has shown a split.
     split_since: Option<Time>,
     /// For each region that has answered, the newest epoch in which it had an entry by then.
@@ -53,7 +49,12 @@ pub struct HearFromRegions {
     /// It needs no word from these, unless they must answer for a retired region.
     spared: Vec<Origin>,
     retired: Vec<Origin>,
-    backlog: Backlog,
+    /// Those that [`Self::within_reach`] does without, for as long as the reports show the split.
+    split_off: Vec<Origin>,
+    /// The newest entry's epoch in each copy. An answer may be queued behind a long backlog.
+    copied: BTreeMap<(Lane, Origin), Epoch>,
+    has_copied_more: bool,
+    takes_offers: bool,
     reports: GatherReports,
     /// When the next reports are due, or when those that were asked for are too late.
     due_at: Time,
@@ -63,62 +64,23 @@ pub struct HearFromRegions {
     ends_at: Option<Time>,
 }
 
-/// What other regions have offered, and this one has yet to copy. An answer that is queued behind that is no silence.
-#[derive(Default)]
-struct Backlog {
-    /// The epochs that had been offered when [`IN_REACH_PATIENCE`] ran out.
-    end: Option<EpochVector>,
-    /// The newest entry's epoch in each copy.
-    copied: BTreeMap<(Lane, Origin), Epoch>,
-    /// When an awaited region was last out of direct reach.
-    relayed_at: Time,
-    has_shrunk: bool,
-}
-
-impl Backlog {
-    /// A third region offers only what it has copied so far, so that says nothing of where the backlog ends (BUG-4765).
-    fn record_relayed(&mut self, now: Time) {
-        (self.relayed_at, self.end) = (now, None);
-    }
-
-    fn update(&mut self, reports: &[Report], is_out_of_patience: bool) {
-        let mut offered = EpochVector::default();
-        for replica in reports.iter().flat_map(|it| &it.replicas) {
-            for copy in &replica.copies {
-                offered[copy.origin] =
-                    offered[copy.origin].max(copy.offered.newest_entry).max(copy.tip.newest_entry);
-                let copied = self.copied.entry((replica.lane, copy.origin)).or_default();
-                let was_short = self.end.is_none_or(|end| *copied < end[copy.origin]);
-                self.has_shrunk |= was_short && copy.tip.newest_entry > *copied;
-                *copied = copy.tip.newest_entry.max(*copied);
-            }
-        }
-        if is_out_of_patience && !reports.is_empty() {
-            self.end.get_or_insert(offered);
-        }
-    }
-
-    fn is_admitted(&self, reports: &[Report], view: &View) -> bool {
-        self.end
-            .is_some_and(|end| end.iter().all(|(origin, epoch)| is_admitted(reports, view, origin, epoch)))
-    }
-}
-
 impl HearFromRegions {
     pub fn new(since: Option<Epoch>, until_ms: Option<u64>) -> Self {
-        let (answers, heard, spared, retired, backlog, reports) = Default::default();
+        let (answers, heard, spared, retired, split_off, copied, reports) = Default::default();
         Self {
             since,
             until_ms,
             began_at: None,
-            has_begun_again: false,
             split_since: None,
             answers,
             splits: 0,
             heard,
             spared,
             retired,
-            backlog,
+            split_off,
+            copied,
+            has_copied_more: false,
+            takes_offers: false,
             reports,
             due_at: Time::default(),
             is_asking: false,
@@ -149,15 +111,20 @@ impl HearFromRegions {
         Self { linger, ..self }
     }
 
-    /// [`Self::within_reach`] takes silence for a split. But nothing can be heard while this client is paused or a lane here
-    /// is down, so it needs all of its patience after that (BUG-4760).
-    fn begin_again(&mut self, now: Time) {
-        (self.began_at, self.has_begun_again) = (Some(now), true);
-        (self.split_since, self.backlog) = (None, Backlog::default());
+    fn is_awaited(&self, origin: Origin, view: &View) -> bool {
+        origin != view.origin
+            && [&self.heard, &self.spared, &self.split_off].iter().all(|it| !it.contains(&origin))
     }
 
-    fn is_awaited(&self, origin: Origin, view: &View) -> bool {
-        origin != view.origin && !self.heard.contains(&origin) && !self.spared.contains(&origin)
+    fn note_copies(&mut self, reports: &[Report], view: &View) {
+        for replica in reports.iter().flat_map(|it| &it.replicas) {
+            for copy in &replica.copies {
+                let is_awaited = self.is_awaited(copy.origin, view);
+                let copied = self.copied.entry((replica.lane, copy.origin)).or_default();
+                self.has_copied_more |= is_awaited && copy.tip.newest_entry > *copied;
+                *copied = copy.tip.newest_entry.max(*copied);
+            }
+        }
     }
 
     /// The living come first.
@@ -207,7 +174,8 @@ impl HearFromRegions {
 
     fn has_all_of_retired(&self, origin: Origin, reports: &[Report], view: &View) -> bool {
         let copies = reports.iter().flat_map(|it| &it.replicas).flat_map(|it| &it.copies);
-        let of_survivors = copies.filter(|it| !self.retired.contains(&it.origin));
+        let of_survivors =
+            copies.filter(|it| !self.retired.contains(&it.origin) && !self.split_off.contains(&it.origin));
         let newest =
             of_survivors.map(|it| it.tip.deps[origin].max(it.offered.deps[origin])).max().unwrap_or_default();
         // Its last epochs may be empty, and then need never be admitted.
@@ -226,7 +194,8 @@ impl HearFromRegions {
         let answer_of = |lane| {
             let copies = replicas(reports, lane).flat_map(|replica| &replica.copies);
             let is_answer = |it: &&CopyReport| it.origin == origin && it.tip.deps[view.origin] >= since;
-            copies.filter(is_answer).map(|it| it.tip.newest_entry).min()
+            let answer = copies.filter(is_answer).map(|it| it.tip.newest_entry).min();
+            answer.or_else(|| own_offer(reports, lane, origin).filter(|_| self.takes_offers))
         };
         let newest = lanes_by(view, origin, Epoch(u64::MAX))
             .try_fold(Epoch(0), |newest, lane| Some(answer_of(lane)?.max(newest)));
@@ -245,6 +214,14 @@ fn lanes_by(view: &View, origin: Origin, epoch: Epoch) -> impl Iterator<Item = L
 
 fn replicas(reports: &[Report], lane: Lane) -> impl Iterator<Item = &ReplicaReport> {
     reports.iter().flat_map(|it| &it.replicas).filter(move |it| it.lane == lane)
+}
+
+/// The epoch of the newest entry that a region itself says it has in a lane. A full one can say that, though it cannot answer.
+/// A third region offers only what it has copied so far (BUG-4765).
+fn own_offer(reports: &[Report], lane: Lane, origin: Origin) -> Option<Epoch> {
+    let copies = replicas(reports, lane).flat_map(|replica| &replica.copies);
+    let direct = copies.filter(|it| it.origin == origin && it.source == Some(origin));
+    direct.filter(|it| it.offered != Default::default()).map(|it| it.offered.newest_entry).max()
 }
 
 /// Whether every lane has admitted this epoch of an origin.
@@ -267,21 +244,18 @@ fn is_cut_off(reports: &[Report]) -> bool {
 
 /// Whether some region that is `awaited` is beyond a split: the regions in reach have no path to any of the others.
 fn is_split(reports: &[Report], awaited: impl Fn(Origin) -> bool) -> bool {
-    unreached(reports).all(|it| it.has_no_path) && unreached(reports).any(|it| awaited(it.origin))
-}
-
-/// What the nodes say of the living regions that none of them reaches directly.
-fn unreached(reports: &[Report]) -> impl Iterator<Item = &RegionReport> {
     let living = || reports.iter().flat_map(|it| &it.regions).filter(|it| !it.retired);
-    living().filter(move |it| !living().any(|other| other.origin == it.origin && other.reachable))
+    let mut missing =
+        living().filter(|it| !living().any(|other| other.origin == it.origin && other.reachable));
+    missing.clone().all(|it| it.has_no_path) && missing.any(|it| awaited(it.origin))
 }
 
 impl Operation for HearFromRegions {
     type Output = Result<(), String>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
-        if self.skips_split && self.began_at.is_some() && ctx.now > self.due_at + LATE_POLL {
-            self.begin_again(ctx.now);
+        if self.skips_split && ctx.now > self.due_at + LATE_POLL {
+            self.split_since = None;
         }
         let began_at = *self.began_at.get_or_insert(ctx.now);
         while self.first_unheard(ctx.view).is_some() {
@@ -301,19 +275,15 @@ impl Operation for HearFromRegions {
             if self.is_too_late(&reports, ctx.view) {
                 return Some(self.timeout_error(ctx));
             }
+            self.split_off.clear();
+            self.takes_offers = self.skips_split && ctx.now - began_at >= IN_REACH_PATIENCE;
             self.handle_reports(&reports, ctx.view);
-            if self.skips_split && !is_every_lane_serving(&reports, ctx.view) {
-                self.begin_again(ctx.now);
-                continue;
-            }
             if self.skips_split {
-                if unreached(&reports).any(|it| self.is_awaited(it.origin, ctx.view)) {
-                    self.backlog.record_relayed(ctx.now);
-                }
-                let in_reach_for = ctx.now - began_at.max(self.backlog.relayed_at);
-                self.backlog.update(&reports, in_reach_for >= IN_REACH_PATIENCE);
-                if self.backlog.is_admitted(&reports, ctx.view) {
-                    return Some(Ok(()));
+                self.note_copies(&reports, ctx.view);
+                // An outage here says nothing of the other regions (BUG-4760).
+                if !is_every_lane_serving(&reports, ctx.view) {
+                    self.split_since = None;
+                    continue;
                 }
             }
             let is_hopeless = is_cut_off(&reports) || is_split(&reports, |it| self.is_awaited(it, ctx.view));
@@ -325,7 +295,8 @@ impl Operation for HearFromRegions {
                 // The survivors on this side still answer for a retired region.
                 let is_answered_for = |it: &Origin| self.retired.contains(it) && !is_cut_off(&reports);
                 let missing = (0..ctx.view.origins).map(Origin).filter(is_missing);
-                self.heard.extend(missing.filter(|it| !is_answered_for(it)));
+                self.split_off = missing.filter(|it| !is_answered_for(it)).collect();
+                self.handle_reports(&reports, ctx.view);
             } else if gives_up || self.since.is_none() {
                 return Some(self.timeout_error(ctx));
             }
@@ -335,13 +306,11 @@ impl Operation for HearFromRegions {
     }
 
     fn time_allowed(&self, timeout: Duration) -> Duration {
-        if self.skips_split { IN_REACH_PATIENCE } else { timeout }
+        if self.skips_split { IN_REACH_PATIENCE * 2 } else { timeout }
     }
 
     fn take_progress(&mut self) -> bool {
-        let has_shrunk = std::mem::take(&mut self.backlog.has_shrunk);
-        let has_begun_again = std::mem::take(&mut self.has_begun_again);
-        has_shrunk || has_begun_again
+        std::mem::take(&mut self.has_copied_more)
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {

@@ -138,8 +138,12 @@ impl MemberCore {
         let heard = client.in_background(|client| hearing.poll(client, now));
         match heard {
             None => client.wake_on_mail(hearing.mailbox(), waker),
-            // A region that has not answered by now counts as cut off (promise 8).
-            Some(_) if claim.is_proposed() => *trip = RoundTrip::Reading { is_sent: false },
+            Some(Ok(())) if claim.is_proposed() => *trip = RoundTrip::Reading { is_sent: false },
+            // It is not known to be cut off, and may have the group (promise 14).
+            Some(Err(region)) if claim.is_proposed() => {
+                tracing::warn!(region, "a new group waits for a region's answer; see `sennit status`");
+                *trip = RoundTrip::Paused(*since, now + SESSION_TIMEOUT / 3);
+            }
             Some(Ok(())) if claim.other_home(self.here).is_none() && !self.has_outwaited_leases => {
                 *trip = RoundTrip::Outwaiting(now + LEASE_WAIT)
             }

@@ -42,19 +42,147 @@ fn nor_does_one_that_is_copying_it_through_different_nodes_of_a_third_region() {
     hire_while_copying(Shape::plain(3), (EAST, 80_000), cut_again, |_, _| {});
 }
 
-/// BUG-4765. The third region has only part of the backlog when the member's patience ends, and the west soon has that part.
+/// BUG-4765. The third region has only part of the backlog for a long time, and the west soon has that part.
 #[test]
 fn nor_does_one_whose_relay_is_itself_still_copying_it() {
-    let cut_again = |world: &mut World| {
-        for one in world.nodes_of(EAST).into_iter().map(Party::Node) {
-            for other in world.nodes_of(WEST).into_iter().map(Party::Node) {
-                world.cut(one, other);
-                world.cut(other, one);
-            }
-        }
-    };
+    hire_behind_a_slow_relay(50_000);
+}
+
+/// BUG-4766. An entry comes every 10.2 s.
+#[test]
+fn nor_does_one_whose_backlog_only_trickles() {
+    hire_behind_a_slow_relay(30_000);
+}
+
+fn hire_behind_a_slow_relay(bytes_per_s: u64) {
     let meanwhile = |world: &mut World, _: &Process| world.run_for(Duration::from_secs(40));
-    hire_while_copying(Shape::plain(3), (EAST, 50_000), cut_again, meanwhile);
+    hire_while_copying(Shape::plain(3), (EAST, bytes_per_s), |world| part(world, EAST, WEST), meanwhile);
+}
+
+/// Cuts the direct links between two regions.
+fn part(world: &mut World, one: Origin, other: Origin) {
+    for one in world.nodes_of(one).into_iter().map(Party::Node) {
+        for other in world.nodes_of(other).into_iter().map(Party::Node) {
+            world.cut(one, other);
+            world.cut(other, one);
+        }
+    }
+}
+
+/// BUG-4766. East answers pings throughout, but its records do not come.
+#[test]
+fn nor_does_one_that_gets_nothing_from_a_region_in_reach() {
+    let mut shop = Shop::open(2, 1);
+    shop.hold_up_east();
+    shop.hire(EAST);
+    shop.hire(WEST);
+    shop.trade(30);
+    assert!(shop.payers().iter().all(Vec::is_empty));
+    shop.world.clear_filter();
+    shop.wait(90);
+    shop.assert_paid_once();
+}
+
+#[test]
+fn a_creation_that_waits_for_a_region_in_reach_can_be_forced() {
+    let mut shop = Shop::open(2, 1);
+    shop.hold_up_east();
+    shop.order(EAST);
+    shop.hire(WEST);
+    shop.order(WEST);
+    shop.wait(25);
+    assert_eq!(shop.payers(), [vec![], vec![]]);
+    shop.move_to(WEST, GroupMove::HereByForce).unwrap();
+    shop.wait(3);
+    assert_eq!(shop.payers(), [vec![], vec![WEST]]);
+}
+
+#[test]
+fn a_creation_that_waits_for_a_region_in_reach_goes_on_once_that_is_down() {
+    let mut shop = Shop::open(2, 1);
+    shop.hold_up_east();
+    shop.order(EAST);
+    shop.hire(WEST);
+    shop.order(WEST);
+    shop.wait(25);
+    shop.world.destroy_region(EAST);
+    shop.wait(8);
+    assert_eq!(shop.payers(), [vec![], vec![WEST]]);
+}
+
+impl Shop {
+    /// What east ships takes 40 s.
+    fn hold_up_east(&mut self) {
+        let easts = self.world.nodes_of(EAST);
+        self.world.delay_messages(Duration::from_secs(40), move |it| {
+            it.shipment().is_some() && easts.iter().any(|node| it.from == Party::Node(*node))
+        });
+    }
+}
+
+/// The west knows of a path to the third region in the chain, and of none to the east beyond it.
+#[test]
+fn nor_does_one_that_is_three_links_away_from_it() {
+    let mut shop = Shop::open(4, 1);
+    for (one, other) in [(WEST, EAST), (WEST, Origin(3)), (FAR, EAST)] {
+        part(&mut shop.world, one, other);
+    }
+    shop.hold_up_east();
+    shop.hire(EAST);
+    shop.hire(WEST);
+    shop.trade(30);
+    assert!(shop.payers().iter().all(Vec::is_empty));
+    shop.world.clear_filter();
+    shop.wait(90);
+    shop.assert_paid_once();
+}
+
+#[test]
+fn a_group_is_created_beside_a_region_whose_disks_are_full() {
+    let mut shop = Shop::open(2, 1);
+    let nodes = shop.world.nodes_of(EAST);
+    nodes.iter().for_each(|node| shop.world.fill_disk(*node, Some(0)));
+    shop.wait(3);
+    shop.order(WEST);
+    shop.hire(WEST);
+    shop.wait(20);
+    assert_eq!(shop.payers(), [[WEST]]);
+}
+
+#[test]
+fn a_group_is_created_with_one_region_retired_and_another_cut_off() {
+    for regions in [3, 4] {
+        let mut shop = Shop::open(regions, 1);
+        shop.world.destroy_region(FAR);
+        [EAST, WEST].into_iter().for_each(|region| shop.world.order(region, AdminCommand::Retire(FAR)));
+        shop.wait(10);
+        shop.world.isolate(EAST);
+        shop.wait(3);
+        shop.order(WEST);
+        shop.hire(WEST);
+        shop.wait(4);
+        assert_eq!(shop.payers(), [[WEST]]);
+    }
+}
+
+/// BUG-4760. The member sees east out of reach just before its own pause and just after it.
+#[test]
+fn nor_does_one_whose_member_sleeps_between_two_pauses_of_its_source() {
+    for delay in [0, 400, 800].map(Duration::from_millis) {
+        disturb_while_copying(|world, member| {
+            let pause_east = |world: &mut World| {
+                let pause = Duration::from_millis(1800);
+                world.nodes_of(EAST).into_iter().for_each(|node| world.pause(node, pause));
+                world.run_for(pause - Duration::from_millis(100));
+            };
+            world.run_for(delay);
+            pause_east(world);
+            world.pause_client(member.id);
+            world.run_for(Duration::from_secs(4));
+            pause_east(world);
+            world.resume_client(member.id);
+        });
+    }
 }
 
 /// BUG-4760.
