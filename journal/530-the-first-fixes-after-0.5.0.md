@@ -1,6 +1,6 @@
 # The first fixes after 0.5.0
 
-2027-01-09. Status: a measurement. Each bug has its own file, from BUG-3001 on, and [open.md](open.md#from-050-to-060) has what is left.
+2027-01-09. Status: a measurement. Each bug has its own file, from BUG-3001 on, and [the list of the time](open-from-earlier-releases.md#from-050-to-060) has what is left.
 
 ## Independent tests of 0.5.0
 

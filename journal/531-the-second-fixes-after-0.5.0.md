@@ -1,6 +1,6 @@
 # The second fixes after 0.5.0
 
-2027-01-09. Status: a measurement. Each bug has its own file, from BUG-3500 on, and [open.md](open.md#from-050-to-060) has what is left.
+2027-01-09. Status: a measurement. Each bug has its own file, from BUG-3500 on, and [the list of the time](open-from-earlier-releases.md#from-050-to-060) has what is left.
 
 ## Independent tests of c9b71d10
 

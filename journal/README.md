@@ -22,7 +22,7 @@ Read [the architecture](../docs/ARCHITECTURE.md) first, for the picture and the 
 An entry opens with its date, its status or successor, the code that it concerns, and how to repeat its measurement. The code links back with `See journal/N`.
 An entry describes the code of its day, and its figures are not updated. [The protocol](../docs/PROTOCOL.md) describes the present.
 
-The numbers have gaps. Entries from 70 on belong to version 0.3, those from 201 on to 0.4, and those from 205 on to 0.5. [bugs.md](bugs.md) lists every bug that was found, [open.md](open.md) what is still open, and [test-runs.md](test-runs.md) the long runs of 0.2.
+The numbers have gaps. Entries from 70 on belong to version 0.3, those from 201 on to 0.4, those from 205 on to 0.5, and those from 600 on to 0.7. [bugs.md](bugs.md) lists every bug that was found, [open.md](open.md) what is still open, [another page](open-from-earlier-releases.md) older doubts, and [test-runs.md](test-runs.md) the long runs of 0.2.
 
 Older entries use earlier words:
 
