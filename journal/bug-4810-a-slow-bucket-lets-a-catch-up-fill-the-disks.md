@@ -38,4 +38,4 @@ Each row is one run. Three fifths of the processor time went to the S3 server, i
 **Remedy.** "Earlier eviction" also takes the unadmitted records once a disk is five eighths full. It freed them, and the test still failed, so it was left out.
 Not tried: copies could wait for as long as uploads make progress. But a head replaces a follower that holds up copies for 4 s, so it must first be told why. A new head could also take over its predecessor's object.
 
-**Test.** No script shows it. To see it, run that test on two busy cores.
+**Test.** CI runs that test by itself, as the step `catch_up`, with its limits and workload unchanged. No script shows the bug. To see it, run that test on two busy cores.
