@@ -35,7 +35,10 @@ These are what the fixes leave:
   The seeds that lose entries have no topics, groups, keys or named writers, and overrule only one region. The checker of histories judges only those that lose nothing.
 - A bookmark whose anchor is on another region's unknown lane times out, and is never refused (BUG-4504). `remains` can leave out entries that a late lane still has, if they had expired in the source region.
 - A lookup of Kafka's configs follows use, so an idle broker judges its next batches by old ones (BUG-4681). A producer that may only append can get no offset after a restart (BUG-4763).
-- With several regions, no group is created while a local lane is down (BUG-4760).
+- **Creating a group** now waits rather than guess (BUG-4760, 4766): while a lane is down here or in a region in reach, or, with four regions, while one is down and another is reached only by a relay. `group move --force` ends the wait.
+  A region that answers no ping for 2.2 s still counts as split off, and both sides may then work. From reading, an offer that is delayed by over 10 s could still hide a group. The planted bugs of these fixes have not run.
+- From reading: a commit of 0 on a merged topic that some region has yet to hear of fails the group's whole `OffsetFetch`, retriably, until every region has heard (BUG-4762).
+- A search past a reservation can fill four times a reader's limit with large atomic entries, which the gateways' budgets do not count. Their readers still fetch entries twice behind slow atomic appends (BUG-4815).
 
 ### The fast path
 
@@ -127,7 +130,8 @@ These are what the fixes leave:
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
 - The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so.
 - Nine nightly reproductions did not end as listed, on an overloaded machine (860). Two led to BUG-4760, 4764 and 4765. About 90 of the 300 cases have not run on the shared rigs.
-- **`s3_lets_a_split_outlast_the_disks` timed out in CI again,** at a load average of 150. Its logs show steady progress, with stalls of 2 to 8 s for room on the disks. It took 41 s in all with fewer neighbours, so CI now gives it fewer. Nobody has compared its time with 0.6.0's.
+- **`s3_lets_a_split_outlast_the_disks` needs over two cores, so CI runs it alone,** which eases its conditions. Starved, it meets BUG-4810, which is not fixed.
+- The chaos run's upper bound on lag now allows for the epoch lane's bookkeeping, which it learns from nodes' reports (BUG-4790). The generator of `overload` now holds its mix, so the judged seconds have fewer atomic appends (891).
 - The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
 - `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. The audit, its drills and the reproductions run with 16 lanes, and not the default.
 - These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
