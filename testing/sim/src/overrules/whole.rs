@@ -41,6 +41,7 @@ pub fn run(seed: u64, choices: &mut String, tally: &mut Tally) {
         growth.sometimes(&mut world, 1);
         work(&mut world, &mut workload, &mut faults, random.any_scale(ms(1500)));
         let members = world.replicas(EAST, pick_lane(&world, &mut random));
+        world.declare_troubled(EAST);
         members.iter().for_each(|node| world.crash(*node));
         let absent = random.pick(&members);
         members.iter().filter(|node| **node != absent).for_each(|node| world.start(*node));
