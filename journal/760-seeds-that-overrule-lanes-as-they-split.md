@@ -35,3 +35,9 @@ The scripts of overrules had one region, and disks that were seconds old. That h
 - The seeds of `lifetimes` now judge O3 and O18, which need only the nodes' committed state and the bucket's bytes.
 - That day's edits of the checks `fencing`, `cutoffs`, `holdings` and `mod` made none weaker. `fencing` had excused a round, and was already restored.
 - The twenty planted bugs of 670 and 680 were all caught. They were built at once, each behind a variable of the environment, to save twenty builds.
+
+## Three hundred new seeds
+
+Nine failed. One was [BUG-4820](bug-4820-a-replica-that-was-behind-hid-the-way-past-a-gap.md). In eight, promise 8 blamed a split between regions for a wait on the lane whose nodes the family had itself crashed. The history had no mark for that crash, and now has one, as for every other fault of a node. Promise 8 still holds that region until the first crash, and the others until their own faults.
+
+The model has a weakness left. If no entry follows a gap, its writer reads on from the end, and would miss a guarded entry that came between the two reads. No seed has met that.

@@ -91,6 +91,11 @@ pub struct ResumeSearch {
     last_lost: Index,
     /// The stamp of its mark, or else the clock of the record after it, once that is known.
     intact_clock: Option<Stamp>,
+    /// The stamp of the mark in this stream, or zero. With it as the need, a replica that has not caught up turns away
+    /// a read beyond its own end.
+    need: Stamp,
+    /// A page has reached its replica's end, so that the next read tells whether the stream ends there too.
+    has_met_end: bool,
     /// The streams that have yet to be searched, with their shards.
     later: BTreeMap<Stream, Vec<Shard>>,
     /// The lowest stamp in those that have been.
@@ -103,7 +108,7 @@ impl ResumeSearch {
     pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection, end: Option<Stamp>) -> Self {
         let (probe, next) = (PageProbe::new(ctx, damage.stream), damage.last.saturating_add(1));
         match end {
-            Some(_) => probe.ask(ctx, next, selection.clone(), Stamp::ZERO, SCAN_BYTES),
+            Some(end) => probe.ask(ctx, next, selection.clone(), end, SCAN_BYTES),
             None => probe.ask_header(ctx, next),
         }
         let deadline = ctx.now + ctx.view.tuning.timeout / 2;
@@ -122,6 +127,8 @@ impl ResumeSearch {
             probe,
             last_lost: damage.last,
             intact_clock: end,
+            need: end.unwrap_or(Stamp::ZERO),
+            has_met_end: false,
             later,
             found: None,
             deadline,
@@ -155,7 +162,8 @@ impl ResumeSearch {
         let entries = entries.flatten().filter(|entry| entry.gap().is_none());
         let found = entries.map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
         self.found = self.found.into_iter().chain(found).min();
-        let is_stream_done = found.is_some() || page.at_end;
+        let is_stream_done = found.is_some() || page.at_end && (self.need == Stamp::ZERO || self.has_met_end);
+        self.has_met_end |= page.at_end;
         if ctx.has_come(self.deadline) || is_stream_done && self.later.is_empty() {
             return Some(damaged(ctx, self.damage, self.found));
         }
@@ -163,9 +171,9 @@ impl ResumeSearch {
         if is_stream_done && let Some((stream, shards)) = self.later.pop_first() {
             ctx.calls.cancel(self.probe.call, ctx.view);
             self.probe = PageProbe { after: intact_clock, ..PageProbe::new(ctx, stream) };
-            (self.selection, self.last_lost, from) = (Selection::Only(shards), 0, 0);
+            (self.selection, self.last_lost, self.need, from) = (Selection::Only(shards), 0, Stamp::ZERO, 0);
         }
-        self.probe.ask(ctx, from, self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
+        self.probe.ask(ctx, from, self.selection.clone(), self.need, SCAN_BYTES);
         None
     }
 }
