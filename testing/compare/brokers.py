@@ -68,7 +68,7 @@ SCENES = [
     Scene("300-waiting", 15_000, producers=2, waiting=150),
     # The nearest that these tools come to the fleets of the same names. Their records are all of the fleet's mean size.
     Scene("crowd", 70_000, partitions=600, producers=8, waiting=250, record_bytes=380),
-    Scene("bulky", 220_000, partitions=1_200, producers=8, has_keys=True, consumers=2, record_bytes=1_100),
+    Scene("bulky", 220_000, partitions=1_024, producers=8, has_keys=True, consumers=2, record_bytes=1_100),
 ]
 # It comes first and is not reported, so that Kafka's code is compiled, and Sennit's memory touched.
 WARM_UP = Scene("warm-up", 200_000, consumers=1)
