@@ -72,6 +72,7 @@ The worst of those seconds had little freeing, so the disk itself may have slowe
 - **Compaction costs about 2 µs for each entry on each replica,** which is 3.8 cores here, and doubles a batch's p99 while it runs.
 - **Freeing files.** Of the slow batches, 57% overlapped a step of freeing, which took 5% of the time. A segment is recycled, but a pack is truncated, and this filesystem discards its blocks at once.
 - **Copies** still share the log's batches ([702](702-copies-keep-their-fair-share.md)), and nothing here changes that.
+- **At 461,000 a second, with no compaction, p99 was 250** over 100 s on another VM ([871](871-the-figures-of-0.7.md)). That run had no trace.
 - A journal's cost is still unmeasured, and so is a run of five minutes, in which this kind of disk slows down ([660](660-the-real-disk.md)).
 
 ## Wrong guesses

@@ -381,6 +381,7 @@ Older entries use earlier words:
 | 773 | [The long runs, a real disk, and Kafka's port](773-the-long-runs.md) | A measurement |
 | 895 | [What stands between 3 million a second and the limit](895-what-stands-before-the-limit.md) | A measurement |
 | 870 | [Where the time goes](870-where-the-time-goes.md) | A measurement |
+| 871 | [The figures of 0.7.0](871-the-figures-of-0.7.md) | A measurement |
 | 890 | [Where the time of Kafka's port goes](890-where-kafkas-port-spends.md) | A measurement |
 | 680 | [Lanes that split: the handover, and the client](680-the-handover.md) | In use |
 | 760 | [Seeds that overrule lanes as they split](760-seeds-that-overrule-lanes-as-they-split.md) | In use |
