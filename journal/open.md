@@ -37,15 +37,18 @@ These are what the fixes leave:
 - A lookup of Kafka's configs follows use, so an idle broker judges its next batches by old ones (BUG-4681). A producer that may only append can get no offset after a restart (BUG-4763).
 - **Creating a group** now waits rather than guess (BUG-4760, 4766): while a lane is down here or in a region in reach, or, with four regions, while one is down and another is reached only by a relay. `group move --force` ends the wait.
   A region that answers no ping for 2.2 s still counts as split off, and both sides may then work. From reading, an offer that is delayed by over 10 s could still hide a group. The planted bugs of these fixes have not run.
+- The search for the entry after a gap can still take a follower's end for the stream's, if the loss has no mark, the shard has moved to another lane, or the follower does not know that it lags (BUG-4820). Its error then names no stamp to resume at.
 - From reading: a commit of 0 on a merged topic that some region has yet to hear of fails the group's whole `OffsetFetch`, retriably, until every region has heard (BUG-4762).
 - A search past a reservation can fill four times a reader's limit with large atomic entries, which the gateways' budgets do not count. Their readers still fetch entries twice behind slow atomic appends (BUG-4815).
 
 ### The fast path
 
-- **3 million a second hold for minutes on a quiet host, at 210,000 to 221,000 a core and a p99 near 20 ms, against 250,000 and 12** (773). With TLS it is 200,000 and 27 or more. `main`, `light`, `trickle`, `many-nodes`, `guards` and `spikes` miss too, most of them narrowly.
+- **Ten of 32 scenes pass** ([871](871-the-figures-of-0.7.0.md)). **`full-load` is at the machine's edge, and fell behind in all three of its last full runs.** When it holds, a core takes about 200,000 and p99 is 30 to 50 ms, against 250,000 and 12.
+  Earlier code held it more often, at up to 221,000 and 20 ms, on other hosts (773, 870). No run in turn has compared them. The engine's new rule for taking a thread rests on few runs, and has no test.
 - **Falling behind feeds itself,** through checkpoints, sums of late pages and striping. The ten-minute run was up to 9 s behind for 70 s on a busy host, with two failovers. After two cores were taken for 5 s, p99 stayed at 37 to 61 ms.
-- **On ext4, a log that is kept for long must be compacted, and then misses 15 ms:** p99 is 19 or more at 224,000 a second, and compaction takes 3.8 cores. 57% of the slow batches overlap the freeing of files. A log that is kept for 30 s is no longer compacted, and had 11 ms in one short run (885).
-- **Kafka's port misses twice Kafka's records a core.** Compaction was a third of its cost. Without that it costs 4 to 12% more than 0.5.0, and the broker's thread a fifth more (890).
+- **With three regions on one ext4 disk, append p99 is 250 ms at 461,000 a second, against 15. That is untraced** (871). At 224,000 it was 11 ms in one short run that kept 30 s.
+  A log that is kept for long must be compacted, which takes 3.8 cores there, at a p99 of 19 or more. 57% of the slow batches overlap the freeing of files (885).
+- **Kafka's port takes 1.3 times Kafka's records a core, against 2.** Without compaction it costs up to 12% more than 0.5.0, and the broker's thread a fifth more (890). `bulky` has no figure through it.
 - `full-load` takes 14.8 cores, where its bytes need 4.6 ([870](870-where-the-time-goes.md)). One run without overrun mode or striping, and with larger drafts, took 13.5 at a p99 of 15.7 ms. That is unconfirmed, and its parts are built and left out (895).
 - A busy machine makes links between regions look congested. They are then striped, and copy what they send, for over a minute. `trickle` costs 50 fsyncs and 300 switches of thread for each append, so it needs fewer epochs.
 - A record of 48 KiB or more can still keep a far larger message in memory (BUG-4520). That fix's copy has not been timed in a catch-up. `polls` still misses, with an append p99 of 12 to 15 ms, and `narrow` has not been timed since 770.
@@ -62,7 +65,7 @@ These are what the fixes leave:
 - **Not built:** round robin by cost in the inbox and at heads, so `lag_ms` and `Crowded` still go to every client of a node; and one request for all of a node's lanes. The striper and the readers' turns keep token buckets of their own (781).
 - **Quotas** were measured once, in a debug build on one node. The simulator has none. A group's heartbeats wait behind their own token's flood (780).
 - BUG-4532's fix has run only in the simulator. Kafka's turns are back, and why they once caused BUG-3802 was traced only by reading (781).
-- **Overload:** `overload`'s worst second has 83.5% of its peak, against 85%. Its first three seconds are slow, and only partly explained (891). Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
+- **Overload:** `overload`'s worst second had 94% of its peak in one run and 83.5% in another, against 85% (871, 891). Lone clients and `medley`'s mix have not been overloaded. Of the seven fleets, only `surge` passes. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
 - `crowd`'s p99 rose by 7 to 14 ms with 720 to 722. Narrowing the hold (737) gained nothing, so the cause is unknown. With one lane for each node it is 12 to 15 ms.
 - A tail's SDK still visits every cursor, and updates are budgeted by a constant (736).
 - **An agreement costs the engines 4 to 8% less, where the aim was half** (716). Its profile is flat, so it needs fewer commits. Timing in receipts adds about 2 ms to a client that makes only atomic appends (715).
@@ -73,8 +76,8 @@ These are what the fixes leave:
 
 - **`catch-up` has stalled for 0.5 to 0.9 s with 16 lanes since nodes got weights, and that regression is not fixed.** Two quiet runs since had 116 and 324 ms. Probably admission speeds up at the end, past what the hottest reader can take (800).
 - **One reader stopped for 3 s in a catch-up, once,** in a run with experimental windows (BUG-4552). It is not traced.
-- **30 million take 5.7 s, against 5** (880). Four bulk threads and eight connections at once gave 5.26 s, and moved the limit to the log. A faster log moved it to the hottest reader. Four threads (c825e967) and writes of 4 ms (99984a74) are built, have no gain measured by themselves, and are left out.
-- `catch-up-long` took 3.1 s, against 2.5, with a stall of 766 ms, before BUG-4551's fix. Over a round trip of 1.5 s, the first entry comes after 3.5 round trips. `hot-shard` misses only in its first second.
+- **30 million take 5.4 to 6.0 s, against 5** (871, 880). `catch-up-long` and `kill-at-peak` miss too. Four bulk threads and eight connections at once gave 5.26 s, and moved the limit to the log. A faster log moved it to the hottest reader. Four threads (c825e967) and writes of 4 ms (99984a74) are built, have no gain measured by themselves, and are left out.
+- `catch-up-long` took 3.1 s, against 2.5, with a stall of 766 ms, before BUG-4551's fix. Over a round trip of 1.5 s, the first entry comes after 3.5 round trips.
 - **3 million did not hold on 81 shared VMs, on two days** (790, [875](875-where-the-time-goes-on-81-machines.md)). All appends were taken, but one region read the others 20 s late. The bare control was seconds late at p99 too, so the question needs quiet hosts.
   2 million held, with p99s of 289 ms and 3.1 s. Faults and the hot spot have not run there since 790, where they missed.
 - The hottest readers still fell up to 22 s behind there, though they regained ground. BUG-4541's gain is shown only in the simulator.
@@ -131,6 +134,7 @@ These are what the fixes leave:
 - The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so.
 - Nine nightly reproductions did not end as listed, on an overloaded machine (860). Two led to BUG-4760, 4764 and 4765. About 90 of the 300 cases have not run on the shared rigs.
 - **`s3_lets_a_split_outlast_the_disks` needs over two cores, so CI runs it alone,** which eases its conditions. Starved, it meets BUG-4810, which is not fixed.
+- The seeds of `overrules` that lose nothing now declare their crashes, so east is excused from the timed promises there. Their model could report a false A6 if a guarded entry lands just after an error with no stamp.
 - The chaos run's upper bound on lag now allows for the epoch lane's bookkeeping, which it learns from nodes' reports (BUG-4790). The generator of `overload` now holds its mix, so the judged seconds have fewer atomic appends (891).
 - The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
 - `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. The audit, its drills and the reproductions run with 16 lanes, and not the default.
