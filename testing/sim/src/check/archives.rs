@@ -52,6 +52,8 @@ pub struct Archives {
     deleted: Mutex<BTreeSet<String>>,
     /// What each object held before it was lost or damaged.
     harmed: BTreeMap<String, Bytes>,
+    /// The same, for those that were not put back because their lane had trimmed them.
+    pub left_out: BTreeMap<String, Bytes>,
 }
 
 impl Archives {
@@ -72,7 +74,11 @@ impl Archives {
         let is_needed = |(path, _): &(String, Bytes)| {
             parse(path).is_some_and(|(key, last)| self.trimmed.get(&key).is_none_or(|it| last > *it))
         };
-        self.harmed.extract_if(.., |path, _| select(path)).filter(is_needed).collect()
+        let taken = self.harmed.extract_if(.., |path, _| select(path));
+        let (needed, trimmed): (Vec<_>, Vec<_>) =
+            taken.filter(|(path, _)| parse(path).is_some()).partition(is_needed);
+        self.left_out.extend(trimmed);
+        needed
     }
 
     /// The region's committed objects that have untrimmed records, each with those.

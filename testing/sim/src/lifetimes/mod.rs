@@ -254,8 +254,8 @@ impl Lifetime<'_> {
     fn restore(&mut self, source: Origin) {
         let backed_up = Vec::from_iter(self.model.borrow().entries.values().filter_map(|it| it.stamp));
         let faults = self.work();
-        let (backup, rehearsal, now) =
-            (self.world.bucket().clone(), self.world.rehearse_restore(source), self.world.now());
+        let (backup, now) = (self.world.mended_copy_of_bucket(), self.world.now());
+        let rehearsal = World::rehearse_restore_from(&backup, source);
         self.tell(format!("the bucket of region {source} is copied"));
         self.end_work(faults);
         if let Err(error) = rehearsal {

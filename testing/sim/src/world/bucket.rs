@@ -196,6 +196,14 @@ impl World {
         true
     }
 
+    /// A copy of the bucket, with the harmed objects that were not put back because their lane had trimmed them.
+    /// A restore needs those until a manifest has the trim.
+    pub fn mended_copy_of_bucket(&self) -> MemoryBucket {
+        let copy = self.bucket.clone();
+        copy.objects().extend(self.checks.archives.left_out.clone());
+        copy
+    }
+
     fn bucket_fault(&self, id: NodeId) -> BucketFault {
         let usual = self.bucket_faults.get(&self.region_of(id)).copied().unwrap_or_default();
         if self.without_bucket.contains(&id) { BucketFault::DOWN } else { usual }
@@ -287,13 +295,15 @@ impl World {
 
     /// Whether `region`'s uploads can be restored with no loss accepted. The world goes on as it was.
     pub fn rehearse_restore(&self, region: Origin) -> io::Result<()> {
-        let mut backups = Backup::find_all(&self.bucket)?.into_iter();
+        Self::rehearse_restore_from(&self.bucket, region)
+    }
+
+    /// The same, from a copy of the bucket.
+    pub fn rehearse_restore_from(backup: &MemoryBucket, region: Origin) -> io::Result<()> {
+        let mut backups = Backup::find_all(backup)?.into_iter();
         let found = backups.find(|it| it.folder().region == region).ok_or(io::ErrorKind::NotFound)?;
-        let restore = found.plan(&self.bucket, 0, 0)?;
-        restore
-            .backup()
-            .streams()
-            .try_for_each(|stream| restore.copy(stream, &self.bucket, &[], |_| {}).map(drop))
+        let restore = found.plan(backup, 0, 0)?;
+        restore.backup().streams().try_for_each(|stream| restore.copy(stream, backup, &[], |_| {}).map(drop))
     }
 
     pub(crate) fn restore_with(

@@ -441,6 +441,31 @@ fn a_replacement_for_part_of_an_object_does_not_hide_the_rest() {
     assert_eq!(world.replay(EAST, &[0]), appends);
 }
 
+/// BUG-4830. A region that has restarted writes no manifest until its knock is over, but it goes on trimming.
+#[test]
+fn a_restore_needs_a_lost_object_until_a_manifest_has_its_trim() {
+    let mut world = world_with(Shape::of(&[1], 1, 1), None);
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(4 * SECOND))).unwrap();
+    append(&mut world, 30);
+    await_uploads(&mut world);
+    let (node, oldest) = (world.nodes_of(EAST)[0], objects(&world).remove(0));
+    let last = *records_of(&oldest).end();
+    world.kill(node, Death::PowerLoss);
+    world.harm_object(&oldest, ObjectHarm::Delete);
+    world.start(node);
+    world.run_until("the trim", |world| world.server(node).unwrap().store().trim(STREAM).index() >= last);
+    world.put_back_objects();
+
+    let refusal = world.rehearse_restore(EAST).unwrap_err();
+    assert!(sennit_storage::Lost::in_error(&refusal).is_some(), "{refusal}");
+    assert!(world.server(node).unwrap().report().bucket.lag_ms > 0);
+    World::rehearse_restore_from(&world.mended_copy_of_bucket(), EAST).unwrap();
+
+    append(&mut world, 1);
+    await_uploads(&mut world);
+    world.rehearse_restore(EAST).unwrap();
+}
+
 fn records_of(path: &str) -> std::ops::RangeInclusive<u64> {
     let number = |place| path.rsplit(['/', '-', '.']).nth(place).unwrap().parse::<u64>().unwrap();
     number(1)..=number(2)
