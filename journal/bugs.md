@@ -624,6 +624,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4765](bug-4765-a-relays-offer-was-taken-for-the-whole-backlog.md) | critical | fixed | A relay's offer was taken for the whole backlog, and a group was created twice |
 | [4766](bug-4766-a-slow-region-was-taken-for-split-off.md) | critical | fixed | A slow region was taken for split off, and a group was created twice |
 | [4790](bug-4790-the-chaos-run-took-a-mark-for-a-false-lag.md) | low | fixed | The chaos run took a mark of order for a false lag |
+| [4800](bug-4800-a-wiped-node-keeps-filling-its-small-disk.md) | low | **open** | A wiped node keeps filling its small disk |
 | [4810](bug-4810-a-slow-bucket-lets-a-catch-up-fill-the-disks.md) | medium | **open** | A slow bucket lets a catch-up fill the disks |
 | [4815](bug-4815-held-entries-outgrew-the-gateways-budgets.md) | medium | fixed | Held entries outgrew the gateways' budgets |
 | [4816](bug-4816-one-sample-decided-for-good.md) | medium | fixed | One sample decided for good whether a segment compresses |

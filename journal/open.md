@@ -177,6 +177,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | A restore refuses a place that was read after a power cut |
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | A reader stopped for three seconds in a catch-up |
+| [4800](bug-4800-a-wiped-node-keeps-filling-its-small-disk.md) | low | A wiped node keeps filling its small disk |
 | [4810](bug-4810-a-slow-bucket-lets-a-catch-up-fill-the-disks.md) | medium | A slow bucket lets a catch-up fill the disks |
 
 <!-- end -->

@@ -16,12 +16,12 @@ from record import Delivery
 from safety import sessions
 
 
-def restore(recorder, folder, source, is_complete, has_applications):
-    """Makes a cluster of one node a region from the bucket in `folder`, and writes down all that each region gives."""
+def restore(recorder, folder, origin, source, is_complete, has_applications):
+    """Makes a cluster of one node a region from the bucket at `origin`, and writes down all that each region gives."""
     cluster = Cluster(folder / f"restored-{time.monotonic_ns()}")
     (bucket := cluster.folder.with_suffix(".bucket")).mkdir()
     hosts = [f"{region}=127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}.{1 + number}:{PORT}" for number, region in enumerate(REGIONS)]
-    command = [BINARY, "restore", "--dir", cluster.folder, "--from", folder / "bucket", "--source", source, "--bucket", bucket, *hosts]
+    command = [BINARY, "restore", "--dir", cluster.folder, "--from", origin, "--source", source, "--bucket", bucket, *hosts]
     if (done := subprocess.run(command, capture_output=True)).returncode != 0:
         raise Stuck(f"restore from {source}: {done.stderr.decode()}")
     cluster.use_adjacent_ports()

@@ -4,9 +4,11 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 import tomllib
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 BINARY = os.environ.get("SENNIT_BINARY", "sennit")
@@ -22,6 +24,26 @@ class Stuck(Exception):
 
 class Unhealthy(Stuck):
     """The cluster was not healthy within a minute."""
+
+
+@contextmanager
+def starved(pid: int) -> Iterator[None]:
+    """Meanwhile the process shares one core with three busy loops."""
+    def pin(cores: set[int]) -> None:
+        for task in Path(f"/proc/{pid}/task").glob("*"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(task.name), cores)
+
+    cores = os.sched_getaffinity(0)
+    loops = [subprocess.Popen(["taskset", "-c", str(max(cores)), sys.executable, "-c", "while True: pass"]) for _ in range(3)]
+    try:
+        pin({max(cores)})
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+        pin(cores)
 
 
 class Cluster:
@@ -43,8 +65,8 @@ class Cluster:
         return self.launch(BINARY)
 
     def usual_lanes(self):
-        """More than the default, so that each node leads several."""
-        return [] if "--lanes" in self.options or self.file.exists() else ["--lanes", "16"]
+        """More than the default, so that each node leads several, unless $AUDIT_DEFAULT_LANES is set."""
+        return [] if "--lanes" in self.options or self.file.exists() or os.environ.get("AUDIT_DEFAULT_LANES") else ["--lanes", "16"]
 
     def launch(self, binary):
         self.folder.mkdir(parents=True, exist_ok=True)

@@ -18,7 +18,7 @@ from random import Random
 import backups
 from applications import CAUSAL, KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
-from cluster import REGIONS, Cluster, Stuck, Unhealthy
+from cluster import REGIONS, Cluster, Stuck, Unhealthy, starved
 from adapters import TIMEOUT_S, ClientState, Python
 from deployment import Deployment
 from record import Recorder
@@ -45,6 +45,7 @@ SCENARIOS = {
     "catch_up": (THIN_LINKS, ["harm_the_receivers", "harm_the_senders", "split_again", "kill_all_in_a_catch_up"]),
     "overload": ([], ["flood_and_kill", "flood_and_pause", "flood_and_kill_all"]),
     "moves": (["--nodes", "6", "--direct"], UPKEEP),
+    "weights": (["--nodes", "5", "--direct"], ["weaken_and_kill", "weaken_and_split", "weaken_and_grow"] * 2),
     "retention": (["--nodes", "5", "--direct", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP),
     "isolation": ([], ["isolate_a_node", "cut_a_node_from_its_region", "wipe_all_but_one"] * 2),
     "applications": ([], FAULTS + ["kill_and_freeze_members"] * 2),
@@ -64,13 +65,14 @@ DIALS = {("--dial-names",): "names", ("--dial-addresses",): "addresses"}
 
 
 class Trial(Trespasses):
-    def __init__(self, folder, seed, rate, options=()):
+    def __init__(self, folder, seed, rate, options=(), bucket=None):
+        self.bucket = bucket or folder / "bucket"
         self.folder, self.seed, self.rate, self.random = folder, seed, rate, Random(seed)
         (folder / "record").mkdir(parents=True)
         self.recorder = Recorder(folder / "record", "trial")
         if "--bucket" in options:
             (folder / "bucket").mkdir()
-            options = [*options, folder / "bucket"]
+            options = [*options, self.bucket]
         self.cluster = Cluster(folder / "cluster", *options)
         if dials := DIALS.get(tuple(options)):
             self.cluster = Deployment(folder / "cluster", dict.fromkeys(REGIONS, 4), dials=dials)
@@ -351,6 +353,40 @@ class Trial(Trespasses):
     def fill_a_disk(self):
         self.sicken("fill-disk")
 
+    @contextmanager
+    def weak_node(self):
+        """A head is short of CPU, and its syncs take 7 ms more. The body runs as its weight rises."""
+        def described():
+            return next(each for each in self.cluster.status()["nodes"] if each["name"] == node)
+
+        node, began = self.lane()["head"], time.monotonic()
+        before = described()
+        self.cluster.fault("slow-disk", node, "--sync-delay", "7ms")
+        with starved(before["pid"]):
+            while (weight := described()["weight"]) <= before["weight"] and time.monotonic() < began + 15:
+                time.sleep(0.2)
+            print(f"  {node}'s weight went from {before['weight']} to {weight} in {time.monotonic() - began:.1f} s")
+            yield node
+            self.pause(3)
+            lanes = [lane for lane in self.cluster.status()["lanes"] if lane["region"] == self.region]
+            print(f"  it then had weight {described()['weight']}, and was in {sum(node in lane['replicas'] for lane in lanes)} of {len(lanes)} lanes")
+        self.cluster.fault("heal")
+
+    def weaken_and_kill(self):
+        with self.weak_node() as weak:
+            node = self.random.choice([each for each in self.nodes(self.region) if each != weak])
+            self.cluster.fault("kill", node)
+            self.pause(1)
+            self.cluster.fault("restart", node, "--wipe")
+
+    def weaken_and_split(self):
+        with self.weak_node():
+            self.fail_over_alone()
+
+    def weaken_and_grow(self):
+        with self.weak_node():
+            self.admin("grow", "--lanes", self.cluster.status()["regions"][0]["lanes"] + 2, "--yes")
+
     # The recipes of docs/OPERATIONS.md. A node that is forgotten is never started again.
 
     def add_a_node(self):
@@ -454,7 +490,7 @@ class Trial(Trespasses):
     def rehearse_a_restore(self):
         # The backup must be old enough to have the applications' topics. It may be 40 s behind.
         time.sleep(max(0, self.topics_made + 57 - time.monotonic()))
-        backups.restore(self.recorder, self.folder, self.region, is_complete=False, has_applications=bool(self.consumers))
+        backups.restore(self.recorder, self.folder, self.bucket, self.region, is_complete=False, has_applications=bool(self.consumers))
 
     def restore_everything(self):
         deadline = time.monotonic() + 60
@@ -463,7 +499,7 @@ class Trial(Trespasses):
                 raise Stuck("uploads are still behind, a minute after the load ended")
             time.sleep(0.5)
         source = self.emptied or self.random.choice(REGIONS)
-        backups.restore(self.recorder, self.folder, source, is_complete=True, has_applications=bool(self.consumers))
+        backups.restore(self.recorder, self.folder, self.bucket, source, is_complete=True, has_applications=bool(self.consumers))
 
     # Links.
 
