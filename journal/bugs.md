@@ -630,6 +630,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4816](bug-4816-one-sample-decided-for-good.md) | medium | fixed | One sample decided for good whether a segment compresses |
 | [4820](bug-4820-a-replica-that-was-behind-hid-the-way-past-a-gap.md) | medium | fixed | A replica that was behind hid the entries after a gap |
 | [4830](bug-4830-a-backup-that-the-simulator-had-harmed.md) | test | fixed | The simulator called a backup sound that lacked an object it had deleted |
+| [4840](bug-4840-an-old-pong-passes-for-a-long-round-trip.md) | low | **open** | An old pong passes for a long round trip |
 
 <!-- end -->
 

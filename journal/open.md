@@ -179,6 +179,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | A reader stopped for three seconds in a catch-up |
 | [4800](bug-4800-a-wiped-node-keeps-filling-its-small-disk.md) | low | A wiped node keeps filling its small disk |
 | [4810](bug-4810-a-slow-bucket-lets-a-catch-up-fill-the-disks.md) | medium | A slow bucket lets a catch-up fill the disks |
+| [4840](bug-4840-an-old-pong-passes-for-a-long-round-trip.md) | low | An old pong passes for a long round trip |
 
 <!-- end -->
 
