@@ -391,6 +391,7 @@ Older entries use earlier words:
 | 649 | [Breaking the fixes of offsets and Kafka's groups](649-breaking-the-fixes-of-offsets-and-groups.md) | A review |
 | 900 | [An independent test of the last fixes before 0.7.0](900-an-independent-test-before-0.7.0.md) | A review |
 | 910 | [The last audit of 0.7.0](910-the-last-audit-of-0.7.0.md) | A review |
+| 911 | [New seeds, and a new salt](911-new-seeds-and-a-new-salt.md) | A record |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |
 | 850 | [An independent test of ledgers over HTTP, erasure, compressed fetches and quotas](850-testing-ledgers-erasure-and-quotas.md) | A review |
 

@@ -28,7 +28,9 @@ These are what the fixes leave:
 - From reading: a restore that accepts a loss does not raise the stream's `newest_entry` for the lost records (`Copier::skip`). Retention judges trims by that field.
 - If `retain_bytes` keeps less than `upload_after` of the log, a backup can have no consistent point though its busy lanes are uploaded, since the epoch lane waits for its period.
 - **The independent test of the late fixes was partial** ([900](900-an-independent-test-before-0.7.0.md)). It only read those of BUG-4320, 4500 to 4509, 4640 and 4660, and did not judge 4145, 4146, 4184, 4185, 4670 or 4680.
-- **The audit's `kafka_clients` has no verdict on this code.** Its one run, on starved cores, ended with groups 39,000 to 64,000 records behind. A skip was not ruled out, so run it on a quiet machine. Most of `testing/reproductions/list.txt` has not run since the rigs changed.
+- **The last audit had a busy machine, and missed the times of medians and heals** ([910](910-the-last-audit-of-0.7.0.md)). It did not judge the brief's scale, upgrades, overrules, the drills, hostile tokens, Java or Go, and most of its runs came before the last fixes.
+- The fixes of BUG-4762, 4763, 4764, 4815, 4816 and 4820 have had no independent test that aims at them.
+- A node stops counting a lost record once it is trimmed, though a restore needs it until the lane's next manifest (BUG-4830).
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
 - Which failure gave one Kafka producer no offset is unknown (BUG-4570). A batch that is trimmed before it is answered still has none.
 - **Overrules** (760). A gap waits only for its own origin's earlier entries, and a record that every disk has lost waits for none (BUG-4505). BUG-4509's inquiry does not hear a node that is down, or that takes over 0.2 s.
@@ -43,7 +45,7 @@ These are what the fixes leave:
 
 ### The fast path
 
-- **Ten of 32 scenes pass** ([871](871-the-figures-of-0.7.0.md)). **`full-load` is at the machine's edge, and fell behind in all three of its last full runs.** When it holds, a core takes about 200,000 and p99 is 30 to 50 ms, against 250,000 and 12.
+- **Ten of 32 scenes pass** ([871](871-the-figures-of-0.7.md)). **`full-load` is at the machine's edge, and fell behind in all three of its last full runs.** When it holds, a core takes about 200,000 and p99 is 30 to 50 ms, against 250,000 and 12.
   Earlier code held it more often, at up to 221,000 and 20 ms, on other hosts (773, 870). No run in turn has compared them. The engine's new rule for taking a thread rests on few runs, and has no test.
 - **Falling behind feeds itself,** through checkpoints, sums of late pages and striping. The ten-minute run was up to 9 s behind for 70 s on a busy host, with two failovers. After two cores were taken for 5 s, p99 stayed at 37 to 61 ms.
 - **With three regions on one ext4 disk, append p99 is 250 ms at 461,000 a second, against 15. That is untraced** (871). At 224,000 it was 11 ms in one short run that kept 30 s.
@@ -83,6 +85,7 @@ These are what the fixes leave:
 - The hottest readers still fell up to 22 s behind there, though they regained ground. BUG-4541's gain is shown only in the simulator.
 - **Heals took 15.7 s and over 22 there, against 790's 13 on other machines. A regression is not ruled out.** The hottest stream crosses one pair of servers, and lanes move during a heal.
 - **Weights do not rest** on hosts whose noise moves: 243 moves in five minutes. In a simulated region with no room, one case has had a remote p99 of 9.1 s since 791, and had 1.1 before.
+- **In two tries of five, a node whose fsyncs took 39 ms longer got no weight in 32 s** (910). By inference it had one replica, or was the busiest. The audit's scenario `weights` never raised one.
 - Ejection for long round trips and slow links stays, since ten fault tests fail without it. A weak node is tried again every 5 to 40 minutes, which can cost seconds of lag.
 
 ### Lanes that split
@@ -128,7 +131,8 @@ These are what the fixes leave:
 ### Tests
 
 - **Most of the planted bugs have not run on 0.7.0.** They all apply. Of 39 that ran, two survived, and now have tests ([905](905-releasing-0.7.0.md)). 4040, 4400, the 109 that moved and most from 4541 on have never run, and 18 bugs have only seeds (750). BUG-611's script does not catch its bug.
-- BUG-3588 and 4552 have no test that shows them, nor have 303, 305 and 307, which are faults of tests.
+- Of 5,000 new seeds, 2,400 ended. Under a new salt, six of about half of the scripts fail, five of them by their own fault ([911](911-new-seeds-and-a-new-salt.md)).
+- BUG-3588, 4552, 4810 and 4840 have no test that is expected to fail, nor have 303, 305 and 307, which are faults of tests.
 - No recording has an overrule. The upgrade's load is light, and its new checks were never seen to fail. The manual's upgrade on Kubernetes has not run.
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
 - The workload `recipes` failed once because a read was told, truly, that its region's folders were empty. It now accepts that, only while a recipe has made it so.
@@ -137,7 +141,7 @@ These are what the fixes leave:
 - The seeds of `overrules` that lose nothing now declare their crashes, so east is excused from the timed promises there. Their model could report a false A6 if a guarded entry lands just after an error with no stamp.
 - The chaos run's upper bound on lag now allows for the epoch lane's bookkeeping, which it learns from nodes' reports (BUG-4790). The generator of `overload` now holds its mix, so the judged seconds have fewer atomic appends (891).
 - The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
-- `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. The audit, its drills and the reproductions run with 16 lanes, and not the default.
+- `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. The reproductions run with 16 lanes, and so does the audit without `AUDIT_DEFAULT_LANES=1`.
 - These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
 
 ## Bugs

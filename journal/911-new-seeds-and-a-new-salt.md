@@ -1,0 +1,28 @@
+# 911: New seeds, and a new salt
+
+2027-01-10. Status: a record. Code: f92348a2, so before the fixes of BUG-4765, 4766, 4815, 4816 and 4820.
+
+**2,400 new seeds ended, of the 5,000 that were planned. Ten failed, and one of those was a fault of the product.** The machine was shared with the audit and with builds.
+
+| Family | From | Seeds | Failed |
+|---|--:|--:|---|
+| `damage` | 104100000 | 1,600 | None |
+| `overrules` | 104200000 | 300 | One by BUG-4820. Eight because the test did not declare its crashes, so promise 8 blamed a split for the wait. Three of those were traced, and all pass once the crashes are declared. |
+| `readers` | 104300000 | 400 | None |
+| `lifetimes` | 104400000 | 100 | One, by a wrong check (BUG-4830) |
+| `faults` | 104000000 | Stopped after about half an hour, with no count | None by then |
+
+## The scripts under `SENNIT_SIM_SALT=7041`
+
+About half of them ran: 812 passed, and 7 failed. None of those was changed, so each still fails under this salt.
+
+| Script | Cause |
+|---|---|
+| `a_thin_link_has_few_repeats_whichever…` | BUG-4840, which is open |
+| `readers_in_other_regions_are_told_of_a_loss…` | It expects one error, and two lanes' losses end at different stamps. Resuming twice gives every entry. |
+| `growth_waits_for_room_on_full_disks` | One node had room again after it left its lanes, so the split went ahead. |
+| `a_head_that_has_yet_to_hear_of_a_lane…` | Its append was stamped before the split. |
+| `retention_trims_a_lane_whose_history…` | By reading, its set-up left the history on a present member. |
+| `admission_does_not_wait_for_the_repair…` | By reading, its set-up did not make the wiped node the head. |
+
+The last four stopped in their set-ups, and so judged nothing.
