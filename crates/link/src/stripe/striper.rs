@@ -208,7 +208,7 @@ impl Striper {
         let (mut gain, mut depth) = (f64::INFINITY, MAX_CHUNK_BYTES);
         if let Some(pacing) = &mut self.pacing {
             let elapsed = now - std::mem::replace(&mut pacing.refilled, now);
-            pacing.bytes_per_s *= elapsed.div_duration_f64(DOUBLING_TIME).exp2();
+            pacing.bytes_per_s *= elapsed.div_duration_f64(if sennit_wire::x!("wear") { DOUBLING_TIME / 40 } else { DOUBLING_TIME }).exp2();
             pacing.bytes_per_s = pacing.bytes_per_s.min(u64::MAX as f64);
             gain = pacing.bytes_per_s * elapsed.as_secs_f64();
             depth = bucket_bytes(pacing.bytes_per_s);

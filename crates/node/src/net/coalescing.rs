@@ -48,11 +48,11 @@ pub fn pause(interval: Duration) {
 }
 
 fn pause_until(interval: Duration) -> Option<Instant> {
-    let (length, gap, last_read) = (interval / READS_PER_INTERVAL, READ_GAP.take()?, LAST_READ.get()?);
+    let (length, gap, last_read) = (interval / if sennit_wire::x!("pause6") { 6 } else { READS_PER_INTERVAL }, READ_GAP.take()?, LAST_READ.get()?);
     // A read that follows a pause is a little more than one length after the last.
     let are_close = gap < 2 * length;
     let are_small = RECENT_BYTES.get() < AVERAGED_READS * LARGE_READ_BYTES;
-    (are_close && are_small).then_some(last_read + length)
+    (are_close && are_small && !sennit_wire::x!("pause0")).then_some(last_read + length)
 }
 
 #[cfg(test)]

@@ -154,7 +154,7 @@ impl Server {
     /// Outputs the store's jobs. This is where all that was staged in the round becomes one write and one fsync.
     fn write(&mut self) {
         self.controller.save_if_stale(&mut self.ctx);
-        if self.ctx.store.wants_checkpoint() {
+        if (!sennit_wire::x!("ckturn") || self.ctx.flow.interval.is_turn()) && self.ctx.store.wants_checkpoint() {
             self.checkpoint();
         }
         let may_compact =

@@ -58,7 +58,7 @@ impl EpochTiming {
     /// Batching lanes enter an epoch only at an interval's start, so its length is in whole intervals. That is rounded
     /// up, unless slow commits already make deliveries late.
     pub fn record_opened(&mut self, now: Time, epoch: Duration, interval: &Interval) {
-        let rounding = if interval.is_overrun() { interval.delay() * 3 / 4 } else { Duration::ZERO };
+        let rounding = if interval.is_overrun() && !sennit_wire::x!("noround") { interval.delay() * 3 / 4 } else { Duration::ZERO };
         self.earliest = now + epoch.saturating_sub(rounding);
         self.earliest_small = now + epoch.max(MAX_SMALL_ADMISSION_DELAY.min(SMALL_ADMISSION_EPOCHS * epoch));
     }
