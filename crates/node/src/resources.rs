@@ -67,6 +67,15 @@ fn thread_cpu_time() -> Duration {
     Duration::from_secs(3600 * HOURS.get())
 }
 
+fn thread_runnable_time() -> Duration {
+    let wanted = std::env::var("FX").unwrap_or_default();
+    if !wanted.contains("runq") {
+        return Duration::ZERO;
+    }
+    let times = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(times.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
 pub struct ThreadLoad {
     since: Instant,
     cpu_time: Duration,
@@ -74,7 +83,7 @@ pub struct ThreadLoad {
 
 impl ThreadLoad {
     pub fn new() -> Self {
-        Self { since: Instant::now(), cpu_time: thread_cpu_time() }
+        Self { since: Instant::now(), cpu_time: thread_cpu_time() + thread_runnable_time() }
     }
 
     pub fn elapsed(&self) -> Duration {
