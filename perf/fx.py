@@ -8,6 +8,7 @@ for run in sys.argv[2:]:
     warm, length = int(o.get("w", 8 if scene.startswith(("full", "main")) else 4)), int(o.get("d", 5))
     text = open(scene if "/" in scene else f"testing/scenes/{scene}.toml").read()
     text = re.sub(r'\nduration = ".*"', f'\nduration = "{length}s"', re.sub(r'warm_up = ".*"', f'warm_up = "{warm}s"', text))
+    if "norelay" in rest: text = text.replace("[load]", "node.tuning.relay_above_bytes_per_s = 9000000000\n[load]")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as d:
         open(f"{d}/s.toml", "w").write(text); open(f"{d}/log", "w"); os.mkdir(f"{d}/d")
         began, stolen = time.time(), steal()
@@ -19,9 +20,9 @@ for run in sys.argv[2:]:
         if p.returncode: print(run, "FAILED", err[-200:]); continue
         j, reports = json.loads(out), collections.defaultdict(list)
         for line in open(f"{d}/log"):
-            at, thread, kind, _, rate = line.split()
-            reports[f"{thread[:4]}.{kind}"].append((float(at) - began, int(rate) >> 20))
+            at, thread, kind, share, rate = line.split()
+            reports[f"{thread[:4]}.{kind}"].append((float(at) - began, int(rate) >> 20, float(share)))
     f = lambda k: f"{j.get(k) or 0:.3g}"
     print(f"{run}: {j['acked_per_s']/1e3:.0f}k c={j['server_cores']:.2f} p99={f('append_p99_ms')} at={f('atomic_p99_ms')} rem={f('remote_delivery_p99_ms')} v={j['violations']} st={(steal()-stolen)/100/(time.time()-began):.1f}",
-          *(f"{k}x{len(v)}@{v[0][0]:.0f}-{v[-1][0]:.0f}s~{sorted(r for _, r in v)[len(v)//2]}MB" for k, v in reports.items()),
+          *(f"{k}x{len(v)}@{v[0][0]:.0f}-{v[-1][0]:.0f}s~{sorted(r[1] for r in v)[len(v)//2]}MB,w{sorted(r[2] for r in v)[len(v)//2]:.2f}" for k, v in reports.items()),
           *([" ".join(f"{s.get('append_p99_ms') or 0:.0f}" for s in j["seconds"])] if "hog" in rest else []), flush=True)

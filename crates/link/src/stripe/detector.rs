@@ -29,6 +29,8 @@ const FAST_BYTES_PER_S: f64 = 128e6;
 #[derive(Debug, Default)]
 pub struct CongestionDetector {
     is_path_short: bool,
+    pub is_far: bool,
+    pub last: (f64, u32),
     waiting_since: Option<Time>,
     sample: Option<WaitSample>,
 }
@@ -65,7 +67,12 @@ impl CongestionDetector {
         let sample = self.sample.take_if(|sample| sample.waits >= MIN_WAITS && elapsed >= MIN_SAMPLE)?;
         let is_fast =
             self.is_path_short && sample.bytes as f64 >= FAST_BYTES_PER_S * sample.waited.as_secs_f64();
+        let is_quick = sample.bytes as f64 >= FAST_BYTES_PER_S * sample.waited.as_secs_f64();
+        let is_fast = is_fast
+            || (self.is_far && sennit_wire::x!("farfast") && is_quick && sample.waited * 4 < elapsed * 3)
+            || (self.is_far && sennit_wire::x!("farfull") && sample.waited * 4 < elapsed * 3);
         let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed && !is_fast;
+        self.last = (sample.waited.div_duration_f64(elapsed), sample.waits);
         is_congested.then(|| (sample.bytes as f64 / elapsed.as_secs_f64()) as u64)
     }
 }
