@@ -67,24 +67,47 @@ fn thread_cpu_time() -> Duration {
     Duration::from_secs(3600 * HOURS.get())
 }
 
+/// How long this thread has been ready to run and has had no CPU. It is known only on Linux, and is zero elsewhere.
+#[cfg(not(test))]
+fn thread_queue_time() -> Duration {
+    let times = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(times.split(' ').nth(1).and_then(|ns| ns.parse().ok()).unwrap_or(0))
+}
+
+#[cfg(test)]
+fn thread_queue_time() -> Duration {
+    Duration::ZERO
+}
+
 pub struct ThreadLoad {
+    clock: fn() -> Duration,
     since: Instant,
-    cpu_time: Duration,
+    busy_time: Duration,
 }
 
 impl ThreadLoad {
+    /// Counts the time for which this thread runs.
     pub fn new() -> Self {
-        Self { since: Instant::now(), cpu_time: thread_cpu_time() }
+        Self::by(thread_cpu_time)
+    }
+
+    /// Also counts its waits for a CPU. On a busy machine, a thread that never sleeps still runs only part of the time.
+    pub fn with_waits() -> Self {
+        Self::by(|| thread_cpu_time() + thread_queue_time())
+    }
+
+    fn by(clock: fn() -> Duration) -> Self {
+        Self { clock, since: Instant::now(), busy_time: clock() }
     }
 
     pub fn elapsed(&self) -> Duration {
         self.since.elapsed()
     }
 
-    /// The share of the time since the last call for which this thread ran.
+    /// The share of the time since the last call for which this thread was busy.
     pub fn take(&mut self) -> f64 {
-        let before = std::mem::replace(self, Self::new());
-        self.cpu_time.saturating_sub(before.cpu_time).div_duration_f64(self.since - before.since)
+        let before = std::mem::replace(self, Self::by(self.clock));
+        self.busy_time.saturating_sub(before.busy_time).div_duration_f64(self.since - before.since)
     }
 }
 
