@@ -93,7 +93,8 @@ impl ThreadLoad {
 
     /// Also counts its waits for a CPU. On a busy machine, a thread that never sleeps still runs only part of the time.
     pub fn with_waits() -> Self {
-        Self::by(|| thread_cpu_time() + thread_queue_time())
+        if !std::env::var("FX").unwrap_or_default().contains("runq") { return Self::new(); }
+Self::by(|| thread_cpu_time() + thread_queue_time())
     }
 
     fn by(clock: fn() -> Duration) -> Self {
