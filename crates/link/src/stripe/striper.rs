@@ -56,6 +56,7 @@ pub struct Striper {
     turn: usize,
     /// Only so many of the connections are given chunks.
     pub usable: usize,
+    pub is_wide: bool,
 }
 
 #[derive(Debug, Default)]
@@ -91,6 +92,7 @@ impl Striper {
             pacing: None,
             turn: 0,
             usable: MAX_CONNECTIONS,
+            is_wide: false,
         }
     }
 
@@ -130,7 +132,7 @@ impl Striper {
     /// Whether the next bytes may go straight to the first connection, in place of [`Self::push`].
     pub fn is_direct(&self) -> bool {
         let first = &self.connections[0];
-        let is_enough = self.connections.len() == 1 || self.pacing.is_none();
+        let is_enough = self.connections.len() == 1 || (self.pacing.is_none() && !self.is_wide);
         let can_continue = self.is_in_direct_frame || self.frames.is_at_boundary();
         is_enough
             && can_continue
@@ -205,6 +207,10 @@ impl Striper {
 
     /// Returns the size of a chunk.
     fn refill(&mut self, now: Time) -> usize {
+        if self.is_wide {
+            self.connections.iter_mut().for_each(|it| it.tokens = 0.0);
+            return MAX_CHUNK_BYTES;
+        }
         let (mut gain, mut depth) = (f64::INFINITY, MAX_CHUNK_BYTES);
         if let Some(pacing) = &mut self.pacing {
             let elapsed = now - std::mem::replace(&mut pacing.refilled, now);

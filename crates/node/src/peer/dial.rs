@@ -250,6 +250,9 @@ impl Dialler {
     ) -> Result<Infallible, ConnectionError> {
         loop {
             active.outbox.filled().await;
+            if self.is_remote.get() && self.link.queued_bytes() + active.outbox.bytes() > 2 << 20 && sennit_wire::is_off("wide") {
+                connection.socket().spread();
+            }
             active.outbox.write_to(connection).await?;
             self.link.dispatch();
         }

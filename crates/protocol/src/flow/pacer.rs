@@ -194,7 +194,7 @@ impl Pacer {
         let is_draining =
             self.queue.is_some_and(|(at, delay)| now - at < CUT_INTERVAL || self.delay < delay * 3 / 4);
         // A queue that class 4 had no part in says nothing of the rate that it could have.
-        if is_draining || self.used_bytes_per_s < self.safe_bytes_per_s.max(MIN_BYTES_PER_S / 2) as f64 {
+        if sennit_wire::is_off("pacer") || is_draining || self.used_bytes_per_s < self.safe_bytes_per_s.max(MIN_BYTES_PER_S / 2) as f64 {
             return;
         }
         reached!("background work gave way to a queue");

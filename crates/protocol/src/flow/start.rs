@@ -38,6 +38,6 @@ impl CatchUpStart {
             }
             self.moved_at = Some(now);
         }
-        if now < self.ends { self.safe_bytes_per_s } else { 0 }
+        if now < self.ends && !sennit_wire::is_off("floor") { self.safe_bytes_per_s } else { 0 }
     }
 }

@@ -126,6 +126,7 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
     // The run's clock reads zero until the start, so an append that is due at zero goes as the gate
     // opens. Any sooner, and another part's readers might not be there yet.
     tokio::time::sleep(wait.saturating_sub(WAKING_TIME)).await;
+    sennit_wire::probe(format_args!("S"));
     keeper.open();
 
     let nemesis = Nemesis::new(run, site.local.clone(), &monitors);

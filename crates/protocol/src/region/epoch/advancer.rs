@@ -289,6 +289,7 @@ impl EpochAdvancer {
         }
         if admits {
             self.admitted_at = ctx.now;
+            sennit_wire::probe(format_args!("A {} {} {}", ctx.setup.origin.0, deps[Origin(0)].0, admissible[Origin(0)].0));
             let epoch = Epoch(deps.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
             assert!(deps.covers(&admitted), "E1: {deps:?} takes back some of {admitted:?}");
             assert!(deps.iter().all(|(_, it)| it < epoch), "E1: {epoch:?} is not above {deps:?}");
