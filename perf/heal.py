@@ -61,7 +61,7 @@ try:
     if G: print("reports", len(G), f"first {G[0][0]:.2f} MB/s", rates[0], rates[len(G) // 2], rates[-1])
     use = lambda k, i: samples[i + 1][0].get(k, 0) - samples[i][0].get(k, 0) if k in samples[i + 1][0] else 0
     keys = list(samples[-2][0]); print("cores", *(f"{sum(use(k, i) for k in keys):.0f}" for i in range(SPAN - 1)))
-    busy = sorted(keys, key=lambda k: -use(k, 1) - use(k, 2))[:14] + [k for k in keys if k[0] == "f2" and k[1] in ("log", "data", "bulk", "back")]
+    busy = sorted(keys, key=lambda k: -use(k, 1) - use(k, 2))[:14] + [k for k in keys if k[0] == "f2" and k[1] in ("log", "data", "bulk", "back", "engi")]
     print("threads 1-3s", *(f"{k[0]}.{k[1]}{(use(k, 1) + use(k, 2)) * 50:.0f}" for k in busy))
     if "prof" in o:
         perf.wait(); lines = subprocess.getoutput(f"perf report -i {o.get('out', '/tmp/heal.perf')} -n --no-children -g none --stdio --sort comm,sym 2>/dev/null").splitlines()
