@@ -70,6 +70,7 @@ impl CopyWindow {
         {
             let at_best_s = written / self.speeds.into_iter().fold(0.0, f64::max);
             let allowed = self.usual * 3 / 2 + SLACK * if sennit_wire::is_off("slack") { 4 } else { 1 } + self.wait;
+            let allowed = if sennit_wire::is_off("least") { allowed.max(2 * SLACK + self.wait) } else { allowed };
             *bytes *= (allowed.as_secs_f64() / took.as_secs_f64().min(at_best_s)).clamp(0.25, 1.25).sqrt();
         } else if !has_backlog || took < self.usual {
             self.usual = mean(self.usual, took);
