@@ -79,7 +79,7 @@ pub struct ReadId {
 /// Of a remote stream it sends only what the region has admitted, or what `need` calls for.
 ///
 /// With a window, further pages follow unasked for those two seconds. The same read again, with the
-/// same `id`, *renews* it: its seek confirms the pages before, and its `need` and window take over.
+/// same `id`, *renews* it: its seek confirms the pages before, and its `need` and sizes take over.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Read {
     pub id: ReadId,

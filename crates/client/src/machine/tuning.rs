@@ -20,9 +20,11 @@ pub struct Tuning {
     pub lane_bytes: usize,
     /// The same for all lanes together. Each lane keeps a small share that the others cannot take.
     pub client_bytes: usize,
-    /// About how much one reader fetches ahead, over all of its cursors.
+    /// About how much one reader fetches ahead, over all of its cursors. Entries that wait behind an undecided atomic append
+    /// may take twice as much again.
     pub reader_bytes: usize,
-    /// The size of a page. A replica sends several without waiting for the reader.
+    /// The size of a page. A replica sends several without waiting for the reader. A fast tail that has fallen behind gets
+    /// pages of up to four times this.
     pub page_bytes: usize,
     /// A read's window is at least this, however little has come lately, and a page is a quarter of its window. More
     /// spares a reader that often pauses many small pages (journal/400), but would queue for long on a thin link.

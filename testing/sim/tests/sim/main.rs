@@ -37,6 +37,7 @@ mod handover;
 mod histories;
 mod history;
 mod history_faults;
+mod hot_readers;
 mod idle;
 mod joining;
 mod kept;

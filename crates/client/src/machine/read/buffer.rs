@@ -95,6 +95,14 @@ impl Buffer {
         self.bytes
     }
 
+    /// About how many of its bytes are of entries above this stamp, if all entries are of one size.
+    pub fn bytes_above(&self, stamp: Stamp) -> usize {
+        let above =
+            |entries: &VecDeque<Entry>| entries.len() - entries.partition_point(|it| it.stamp <= stamp);
+        let entry_bytes = self.bytes.div_ceil((self.plain.len() + self.atomics.len()).max(1));
+        self.bytes.min(entry_bytes * (above(&self.plain) + above(&self.atomics)))
+    }
+
     /// How many decoded atomic entries it holds.
     pub fn atomic_entries(&self) -> usize {
         self.atomics.len()

@@ -1,7 +1,7 @@
 //! A cursor: a reader's place in one stream, and the read that keeps its buffer filled.
 //!
-//! A reservation keeps the watermark back while entries pile up behind it. If the buffer fills, the cursor
-//! looks ahead for just the entries that end reservations, and then goes back:
+//! A reservation keeps the watermark back while entries pile up behind it. Those get [room of their own](HELD_ROOM).
+//! If that fills too, the cursor looks ahead for just the entries that end reservations, and then goes back:
 //!
 //! ```text
 //!  buffered ──────────▶│ index, clock
@@ -45,10 +45,14 @@ const CLIENT_WINDOW_BYTES: usize = 16 << 20;
 const FIRST_PAGES_BYTES: usize = 768 << 10;
 const MAX_FIRST_PAGE_BYTES: usize = 256 << 10;
 
+/// Entries that a reservation holds back may take this many times the buffer's limit, beside the limit itself. A search
+/// doubles what is fetched, and a busy shard with slow atomic appends would never be without one (BUG-4541).
+const HELD_ROOM: usize = 2;
 /// A search may fill the buffer to this many times its limit before it narrows.
 const SEARCH_ROOM: usize = 4;
-/// How many ordinary pages go into each of a search's.
-const SEARCH_PAGES: usize = 4;
+/// How many ordinary pages go into a large one. Those are for a search, which gets one page in each round trip, and for a
+/// tail that has fallen behind, which may get one in each of the disk's.
+const LARGE_PAGE_PAGES: usize = 4;
 /// A search adds at least this many endings to the buffer, however large they are and however many earlier
 /// ones still wait there. With room for only one, it would cross the stream again for each hold.
 const MIN_SEARCH_ENTRIES: usize = 16;
@@ -266,6 +270,12 @@ impl Cursor {
         self.need > self.watermark
     }
 
+    /// How much more its buffer may take.
+    fn spare_bytes(&self) -> usize {
+        let held_bytes = self.buffer.bytes_above(self.watermark).min(HELD_ROOM * self.limit_bytes);
+        (self.limit_bytes + held_bytes).saturating_sub(self.buffer.bytes())
+    }
+
     fn last_index(&self) -> Index {
         self.search.map_or(self.index, |search| search.index)
     }
@@ -352,7 +362,7 @@ impl Cursor {
         // Until it has joined, what keeps it waiting is its own read. To give up then would keep a busy node busy (BUG-2761).
         let waiting_since = self.in_the_way_since.filter(|_| self.is_subscribed());
         let stalled_at = waiting_since.map(|since| since + ctx.view.tuning.resend_after);
-        let is_keeping_up = self.buffer.bytes() < self.limit_bytes
+        let is_keeping_up = self.spare_bytes() > 0
             && stalled_at.is_none_or(|stalled_at| ctx.now < stalled_at)
             && self.search.is_none()
             && self.joining.is_empty()
@@ -434,7 +444,7 @@ impl Cursor {
     }
 
     fn fetch(&mut self, ctx: &mut OpContext) {
-        if self.buffer.bytes() >= self.limit_bytes && self.search.is_none() {
+        if self.spare_bytes() == 0 && self.search.is_none() {
             if !self.buffer.is_decoded() || self.buffer.front().is_some_and(|front| front <= self.watermark) {
                 return;
             }
@@ -461,25 +471,26 @@ impl Cursor {
         let need = need.min(self.end());
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
-        let (limit_bytes, page_bytes) = (self.limit_bytes, self.page_bytes);
+        let (limit_bytes, is_tailing) = (self.limit_bytes, self.first_end.is_some());
+        let is_large = self.search.is_some() || is_tailing && !self.is_at_end;
+        let page_bytes = if is_large { LARGE_PAGE_PAGES * self.page_bytes } else { self.page_bytes };
         let carried_bytes = (2 * self.received.bytes() as usize).max(ctx.view.tuning.min_window_bytes);
         let (max_bytes, window_bytes) = match self.search {
             // A search may end with any page, so it asks for one at a time.
-            Some(_) => ((limit_bytes / 2).min(SEARCH_PAGES * page_bytes).min(carried_bytes), 0),
-            None => (
-                (limit_bytes.min(carried_bytes) / 4).min(page_bytes),
-                limit_bytes.saturating_sub(self.buffer.bytes()).min(carried_bytes),
-            ),
+            Some(_) => ((limit_bytes / 2).min(page_bytes).min(carried_bytes), 0),
+            None => {
+                ((limit_bytes.min(carried_bytes) / 4).min(page_bytes), self.spare_bytes().min(carried_bytes))
+            }
         };
         let share_bytes = CLIENT_WINDOW_BYTES / ctx.calls.count();
-        let is_shared = self.first_end.is_none() && carried_bytes == ctx.view.tuning.min_window_bytes;
+        let is_shared = !is_tailing && carried_bytes == ctx.view.tuning.min_window_bytes;
         let window_bytes = if is_shared { window_bytes.min(share_bytes.max(1)) } else { window_bytes };
         let first_page_bytes = self.first_page_bytes.min(page_bytes).min(limit_bytes / 4).min(share_bytes);
         let max_bytes = if self.has_answered { max_bytes } else { max_bytes.max(first_page_bytes) };
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);
-        let (is_tailing, until, keys) = (self.first_end.is_some(), self.until(), self.keys.clone());
+        let (until, keys) = (self.until(), self.keys.clone());
         ctx.read(self.call, |id| Read {
             id,
             stream,

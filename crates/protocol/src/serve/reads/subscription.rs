@@ -210,7 +210,8 @@ impl Subscription {
         if self.is_replay {
             ctx.flow.scheduler.record_replayed((unconfirmed_before - self.unconfirmed_bytes()) as u64);
         }
-        (self.read.need, self.read.window_bytes) = (renewal.need, renewal.window_bytes);
+        self.read.need = renewal.need;
+        (self.read.max_bytes, self.read.window_bytes) = (renewal.max_bytes, renewal.window_bytes);
         (self.read.is_tailing, self.read.until) = (renewal.is_tailing, renewal.until);
         self.is_replay &= !renewal.is_tailing;
         (self.renewed, self.is_answered, self.is_crowded) = (ctx.now, false, is_crowded);
