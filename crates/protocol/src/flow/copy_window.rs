@@ -2,14 +2,17 @@
 //!
 //! Signal: how long a write takes while copies wait for room, beside how long one takes otherwise. It is judged at the best
 //!         speed of the last few, since no smaller window shortens a pause of the disk or of its thread.
-//! Action: the window is scaled until such a write takes half as long again, and [`SLACK`] more. A node that waits for a core
-//!         allows that wait too. Its appends have several of them, and it stores one window between two.
+//! Action: the window is scaled until such a write takes half as long again, and [`SLACK`] more, or [`MIN_WRITE`].
+//!         A node that waits for a core allows that wait too. Its appends have several of them, and it stores one window
+//!         between two.
 //! Gauge:  the queue `unsynced_copies`.
 
 use std::time::Duration;
 
-/// On a disk whose fsync costs nothing, writes must still be long enough to keep it busy between rounds.
 const SLACK: Duration = Duration::from_millis(2);
+/// A disk is idle for about a millisecond between two windows. So even where an fsync costs nothing, a write may take as long
+/// as a busy node's interval. See journal/880.
+const MIN_WRITE: Duration = Duration::from_millis(4);
 const MIN_BYTES: u64 = 160 << 10;
 /// The window begins at the setting divided by this, and grows to this many times the setting at most.
 const RANGE: u64 = 8;
@@ -69,7 +72,7 @@ impl CopyWindow {
             && self.is_full.contains(&true)
         {
             let at_best_s = written / self.speeds.into_iter().fold(0.0, f64::max);
-            let allowed = self.usual * 3 / 2 + SLACK + self.wait;
+            let allowed = MIN_WRITE.max(self.usual * 3 / 2 + SLACK) + self.wait;
             *bytes *= (allowed.as_secs_f64() / took.as_secs_f64().min(at_best_s)).clamp(0.25, 1.25).sqrt();
         } else if !has_backlog || took < self.usual {
             self.usual = mean(self.usual, took);
@@ -104,15 +107,15 @@ mod tests {
     fn the_window_follows_the_disks_speed_and_the_servers_wait_but_not_the_disks_pauses() {
         let settled_kb =
             |pause_ms| fill(&mut CopyWindow::default(), 400, 1e9, pause_ms).div_ceil(100_000) * 100;
-        assert_eq!(settled_kb(|_| [0, 0]), 2000);
-        assert!((2000..2500).contains(&settled_kb(|number| [if number % 3 == 0 { 0 } else { 15 }, 0])));
-        assert_eq!(settled_kb(|_| [0, 5]), 7000);
+        assert_eq!(settled_kb(|_| [0, 0]), 4000);
+        assert!((4000..5000).contains(&settled_kb(|number| [if number % 3 == 0 { 0 } else { 15 }, 0])));
+        assert_eq!(settled_kb(|_| [0, 5]), 9000);
     }
 
     #[test]
     fn a_disk_that_is_throttled_soon_has_a_small_window() {
         let mut window = CopyWindow::default();
         fill(&mut window, 100, 1e9, |_| [0, 0]);
-        assert!(fill(&mut window, 16, 100e6, |_| [0, 0]) < 250_000);
+        assert!(fill(&mut window, 16, 100e6, |_| [0, 0]) < 500_000);
     }
 }
