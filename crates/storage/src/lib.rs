@@ -22,6 +22,7 @@ macro_rules! reached {
 
 mod admission_cache;
 mod archive;
+mod apparatus;
 mod cache;
 mod catalog;
 mod counted;

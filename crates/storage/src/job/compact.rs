@@ -88,6 +88,8 @@ impl Compaction {
             written_bytes: 0,
             faults: Vec::new(),
         };
+        let began = std::time::Instant::now();
+        let traced = crate::apparatus::traced("step", if self.unread.is_empty() { "pack" } else { "preread" }, 0);
         let step_bytes = self.output.limits.step_bytes();
         while step.read_bytes < step_bytes {
             let room = step_bytes - step.read_bytes;
@@ -115,6 +117,10 @@ impl Compaction {
             Err(error) if is_full(&error) => disk.remove(&name).map(|()| CompactionProgress::NoRoom)?,
             progress => progress?,
         };
+        drop(traced);
+        if let (Some(rate), true) = (crate::apparatus::number("X_PREREAD_MBPS"), matches!(&step.progress, CompactionProgress::Unfinished(it) if !it.unread.is_empty())) {
+            std::thread::sleep(std::time::Duration::from_micros(step.read_bytes / rate).saturating_sub(began.elapsed()));
+        }
         Ok(step)
     }
 
@@ -136,7 +142,7 @@ impl Compaction {
         };
         if !self.spans.is_empty() {
             // Each step syncs its own part, or the last sync would hold up the log's for all of them.
-            if self.output.writer.ready_bytes() >= self.output.limits.step_bytes() / 2 {
+            if self.output.writer.ready_bytes() >= crate::apparatus::number("X_SYNC_KB").map_or(self.output.limits.step_bytes() / 2, |it| it << 10) {
                 append(self.output.writer.take_output())?;
             }
             return Ok(CompactionProgress::Unfinished(self));

@@ -15,6 +15,7 @@ use std::ops::Range;
 
 use super::cutoffs::Expiry;
 use super::{Space, Store};
+use crate::CountedBytes;
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
 use crate::format::names::SegmentId;
@@ -40,8 +41,14 @@ const SAMPLES: u64 = 8;
 /// A pack, and each of its extents, covers no more than this fraction of `retain_age`.
 const PACKS_IN_RETAINED_AGE: u64 = 8;
 
+/// To rewrite a byte is worth it if that saves keeping one for so many times `compact_after`, or ten minutes by default.
+/// See journal/885.
+const PAYBACK_PERIODS: u32 = 30;
+
 #[derive(Debug, Default)]
 pub struct Compactor {
+    /// For how long retention is likely to keep a segment after it is rolled, if it has a limit.
+    lifetime_ms: Option<u64>,
     /// Between two of its steps.
     waiting: Option<Box<Compaction>>,
     sources: Vec<u64>,
@@ -87,6 +94,7 @@ impl Store {
         if self.compactor.waiting.is_some() {
             return self.compactor.waiting.take_if(|_| !is_paused).map(BackgroundJob::Compact);
         }
+        self.compactor.lifetime_ms = self.estimate_lifetime_ms();
         let candidates = self.candidates();
         let sources = self.choose_sources(&candidates);
         let unsampled = candidates.iter().find(|it| self.needs_sample(it)).map(|segment| segment.id.number);
@@ -126,10 +134,42 @@ impl Store {
 
     /// Young records are left alone, since retention may be about to take them.
     fn is_due(&self, segment: &Segment) -> bool {
-        self.options.is_compaction_due(segment.rolled_ms(), self.wall_ms)
+        let is_old = self.options.is_compaction_due(segment.rolled_ms(), self.wall_ms);
+        (is_old && !self.is_left_to_retention(segment))
             || self.is_over_retained_bytes()
             || self.is_cache_crowded()
             || self.needs_room()
+    }
+
+    /// `retain_age`, or the time in which the log grows by `retain_bytes` if that is less. A node that holds only a
+    /// part of the log overestimates that, and so compacts more than it need.
+    fn estimate_lifetime_ms(&self) -> Option<u64> {
+        let by_size = self.options.retain_bytes.and_then(|retain_bytes| {
+            let held: CountedBytes = self.catalog.streams.values().map(|it| it.extent_map.counted()).sum();
+            let in_use = self.catalog.segments.values().filter(|it| it.live_bytes.is_some_and(|it| it > 0));
+            let held_ms = in_use.map(|it| self.wall_ms.abs_diff(it.rolled_ms())).max()?;
+            (u128::from(held_ms) * u128::from(retain_bytes)).checked_div(held.largest().into())?.try_into().ok()
+        });
+        by_size.into_iter().chain(self.options.retain_ms()).min()
+    }
+
+    /// Whether retention will free the segment before a pack has paid back its writing, and the disk can wait for that.
+    /// It weighs cost and benefit as the cleaner of a log-structured filesystem does (Rosenblum and Ousterhout, 1992).
+    fn is_left_to_retention(&self, segment: &Segment) -> bool {
+        if crate::apparatus::number("X_OLD").is_some() {
+            return false;
+        }
+        let (Some(lifetime_ms), Some(period)) = (self.compactor.lifetime_ms, self.options.compact_after) else {
+            return false;
+        };
+        // One that has outlived the estimate is being kept for something, and may stay for as long again.
+        let remaining_ms = lifetime_ms.abs_diff(self.wall_ms.abs_diff(segment.rolled_ms()));
+        // Until it has been sampled, it may shrink to nothing.
+        let freed_bytes = segment.disk_bytes().saturating_sub(segment.compression.map_or(0, |_| segment.packed_bytes()));
+        let benefit = u128::from(freed_bytes) * u128::from(remaining_ms);
+        let cost = u128::from(segment.live_bytes.unwrap_or(0)) * period.saturating_mul(PAYBACK_PERIODS).as_millis();
+        let has_cutoffs = segment.cut_ms.is_some() || segment.surviving.is_some();
+        benefit < cost && !has_cutoffs && self.spare_bytes() >= self.used_bytes()
     }
 
     fn is_over_retained_bytes(&self) -> bool {
