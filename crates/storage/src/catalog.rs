@@ -17,7 +17,7 @@ use crate::span::Span;
 use crate::stream_map::StreamMap;
 use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
-use crate::{Lsn, Options, Trim};
+use crate::{CountedBytes, Lsn, Options, Trim};
 
 #[derive(Debug, Default)]
 pub struct StreamLog {
@@ -130,6 +130,8 @@ pub struct Segment {
     pub cut_ms: Option<u64>,
     /// The packed size of a sample without what cutoffs have passed, and with it. None if they had passed nothing.
     pub surviving: Option<(u64, u64)>,
+    /// What [`Catalog::logged`] was after its last record. Zero if that came before the store was opened.
+    pub logged_through: CountedBytes,
     /// With this much room, and its live records as they are, none of them could be moved out of it.
     pub too_little_room_bytes: Option<u64>,
 }
@@ -185,6 +187,8 @@ pub struct Catalog {
     pub unread_packs: Vec<(SegmentId, u64)>,
     /// The newest epochs that every region has admitted.
     pub shipped: EpochVector,
+    /// What the records that have been indexed since the store was opened count for.
+    pub logged: CountedBytes,
 }
 
 /// Whether the record is the first that some region lacks. A repaired extent ends before it, or else its
@@ -218,7 +222,8 @@ impl Catalog {
         let log = self.streams.get_or_default(stream);
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.record_entries(stream, stream_state);
-        segment.live_bytes = None;
+        self.logged += counted;
+        (segment.live_bytes, segment.logged_through) = (None, self.logged);
 
         // It lengthens the extent before it if it can, and otherwise begins one.
         let before = log.extent_map.piece_at(index - 1).filter(|piece| piece.extent.segment == number);

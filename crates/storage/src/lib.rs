@@ -21,8 +21,8 @@ macro_rules! reached {
 }
 
 mod admission_cache;
-mod archive;
 mod apparatus;
+mod archive;
 mod cache;
 mod catalog;
 mod counted;

@@ -36,6 +36,10 @@ use crate::disk::{Disk, is_full};
 /// An index can always be made again from its segment, and one of another version is.
 const VERSION: u32 = 4;
 
+/// An index can have 10 MB, and a lane's replicas write theirs at the same moment. Each part is synced before the next is
+/// written, so a write of the log waits behind no more than this.
+const PART_BYTES: usize = 256 << 10;
+
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
 const _: () = assert!(sennit_wire::MAX_BUNDLED_RECORDS <= MAX_EXTENT_ROWS);
@@ -281,8 +285,10 @@ impl IndexDirectory {
 
         // The directory goes last, so that a power cut cannot leave it pointing at torn tables.
         let name = id.index_name();
-        for (offset, bytes) in [(tables_at, &tables), (0, &front)] {
-            let created = if offset > 0 { disk.create(&name) } else { Ok(()) };
+        let part_bytes = crate::apparatus::number("X_INDEX_KB").map_or(PART_BYTES, |it| (it as usize) << 10);
+        let parts = (tables_at..).step_by(part_bytes).zip(tables.chunks(part_bytes));
+        for (number, (offset, bytes)) in parts.chain([(0, &front[..])]).enumerate() {
+            let created = if number == 0 { disk.create(&name) } else { Ok(()) };
             match created.and_then(|()| disk.write_at(&name, offset, bytes)) {
                 Err(error) if is_full(&error) => return disk.remove(&name).map(|()| None),
                 written => written?,

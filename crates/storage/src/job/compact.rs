@@ -31,7 +31,7 @@ const MAX_WAITING_RECORDS: usize = 8192;
 const MIN_RECORD_BYTES: u64 = 256;
 
 /// How much of each span a sample takes.
-const SAMPLED_BYTES: u64 = 64 << 10;
+pub const SAMPLED_BYTES: u64 = 64 << 10;
 
 /// The sizes that a compaction works in.
 #[derive(Clone, Copy, Debug)]
@@ -89,7 +89,8 @@ impl Compaction {
             faults: Vec::new(),
         };
         let began = std::time::Instant::now();
-        let traced = crate::apparatus::traced("step", if self.unread.is_empty() { "pack" } else { "preread" }, 0);
+        let traced =
+            crate::apparatus::traced("step", if self.unread.is_empty() { "pack" } else { "preread" }, 0);
         let step_bytes = self.output.limits.step_bytes();
         while step.read_bytes < step_bytes {
             let room = step_bytes - step.read_bytes;
@@ -118,8 +119,13 @@ impl Compaction {
             progress => progress?,
         };
         drop(traced);
-        if let (Some(rate), true) = (crate::apparatus::number("X_PREREAD_MBPS"), matches!(&step.progress, CompactionProgress::Unfinished(it) if !it.unread.is_empty())) {
-            std::thread::sleep(std::time::Duration::from_micros(step.read_bytes / rate).saturating_sub(began.elapsed()));
+        if let (Some(rate), true) = (
+            crate::apparatus::number("X_PREREAD_MBPS"),
+            matches!(&step.progress, CompactionProgress::Unfinished(it) if !it.unread.is_empty()),
+        ) {
+            std::thread::sleep(
+                std::time::Duration::from_micros(step.read_bytes / rate).saturating_sub(began.elapsed()),
+            );
         }
         Ok(step)
     }
@@ -142,7 +148,10 @@ impl Compaction {
         };
         if !self.spans.is_empty() {
             // Each step syncs its own part, or the last sync would hold up the log's for all of them.
-            if self.output.writer.ready_bytes() >= crate::apparatus::number("X_SYNC_KB").map_or(self.output.limits.step_bytes() / 2, |it| it << 10) {
+            if self.output.writer.ready_bytes()
+                >= crate::apparatus::number("X_SYNC_KB")
+                    .map_or(self.output.limits.step_bytes() / 2, |it| it << 10)
+            {
                 append(self.output.writer.take_output())?;
             }
             return Ok(CompactionProgress::Unfinished(self));
@@ -168,6 +177,8 @@ pub struct CompressionSample {
     pub packed_bytes: u64,
     /// Packed, and without what cutoffs have passed.
     pub surviving_bytes: u64,
+    /// What was really read for that.
+    pub read_bytes: u64,
 }
 
 /// Packs the start of each span in memory.
@@ -184,6 +195,7 @@ pub fn sample(
             let mut output = CompactionWriter::new(limits, sweep);
             output.add_from(&mut span.clone(), SAMPLED_BYTES, disk, scratch)?;
             output.end_extent();
+            sample.read_bytes += output.unpacked_bytes;
             Ok::<_, ReadFault>((
                 output.writer.bytes() * SAMPLED_BYTES / output.unpacked_bytes,
                 output.has_swept,

@@ -15,13 +15,13 @@ use std::ops::Range;
 
 use super::cutoffs::Expiry;
 use super::{Space, Store};
-use crate::CountedBytes;
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
 use crate::format::names::SegmentId;
 use crate::job::background::BackgroundJob;
 use crate::job::compact::{
     Compaction, CompactionLimits, CompactionProgress, CompactionStep, CompactionWriter, CompressionSample,
+    SAMPLED_BYTES,
 };
 use crate::job::shorten::{Shortened, Shortening};
 use crate::span::{ReadFault, Span};
@@ -38,6 +38,9 @@ const STOPPED_TRIM_MS: u64 = 2000;
 /// How many places of a segment are read to learn how well it compresses.
 const SAMPLES: u64 = 8;
 
+/// There are fewer if their records would come to more than this fraction of it.
+const SAMPLED_FRACTION: u64 = 64;
+
 /// A pack, and each of its extents, covers no more than this fraction of `retain_age`.
 const PACKS_IN_RETAINED_AGE: u64 = 8;
 
@@ -47,8 +50,6 @@ const PAYBACK_PERIODS: u32 = 30;
 
 #[derive(Debug, Default)]
 pub struct Compactor {
-    /// For how long retention is likely to keep a segment after it is rolled, if it has a limit.
-    lifetime_ms: Option<u64>,
     /// Between two of its steps.
     waiting: Option<Box<Compaction>>,
     sources: Vec<u64>,
@@ -94,7 +95,6 @@ impl Store {
         if self.compactor.waiting.is_some() {
             return self.compactor.waiting.take_if(|_| !is_paused).map(BackgroundJob::Compact);
         }
-        self.compactor.lifetime_ms = self.estimate_lifetime_ms();
         let candidates = self.candidates();
         let sources = self.choose_sources(&candidates);
         let unsampled = candidates.iter().find(|it| self.needs_sample(it)).map(|segment| segment.id.number);
@@ -121,7 +121,8 @@ impl Store {
                 || self.needs_room()
                 || (self.is_over_retained_bytes() && self.expiry(segment) == Expiry::Whole)
         };
-        (segment.compression.is_none() && self.is_due(segment)) || segment.cut_ms.is_some_and(is_cut_due)
+        let may_pay = || self.is_due(segment) && !self.is_left_to_retention(segment);
+        (segment.compression.is_none() && may_pay()) || segment.cut_ms.is_some_and(is_cut_due)
     }
 
     /// The segments that are in use, and could be deleted if they were not.
@@ -134,42 +135,50 @@ impl Store {
 
     /// Young records are left alone, since retention may be about to take them.
     fn is_due(&self, segment: &Segment) -> bool {
-        let is_old = self.options.is_compaction_due(segment.rolled_ms(), self.wall_ms);
-        (is_old && !self.is_left_to_retention(segment))
-            || self.is_over_retained_bytes()
-            || self.is_cache_crowded()
-            || self.needs_room()
+        self.options.is_compaction_due(segment.rolled_ms(), self.wall_ms) || self.is_pressed()
     }
 
-    /// `retain_age`, or the time in which the log grows by `retain_bytes` if that is less. A node that holds only a
-    /// part of the log overestimates that, and so compacts more than it need.
-    fn estimate_lifetime_ms(&self) -> Option<u64> {
-        let by_size = self.options.retain_bytes.and_then(|retain_bytes| {
-            let held: CountedBytes = self.catalog.streams.values().map(|it| it.extent_map.counted()).sum();
-            let in_use = self.catalog.segments.values().filter(|it| it.live_bytes.is_some_and(|it| it > 0));
-            let held_ms = in_use.map(|it| self.wall_ms.abs_diff(it.rolled_ms())).max()?;
-            (u128::from(held_ms) * u128::from(retain_bytes)).checked_div(held.largest().into())?.try_into().ok()
-        });
-        by_size.into_iter().chain(self.options.retain_ms()).min()
+    /// Whether the store is larger than it should be, so that no gain may wait.
+    fn is_pressed(&self) -> bool {
+        self.is_over_retained_bytes() || self.is_cache_crowded() || self.needs_room()
     }
 
-    /// Whether retention will free the segment before a pack has paid back its writing, and the disk can wait for that.
+    /// Whether retention will free the segment before a pack has paid for its writing, and the disk can wait for that.
     /// It weighs cost and benefit as the cleaner of a log-structured filesystem does (Rosenblum and Ousterhout, 1992).
     fn is_left_to_retention(&self, segment: &Segment) -> bool {
         if crate::apparatus::number("X_OLD").is_some() {
             return false;
         }
-        let (Some(lifetime_ms), Some(period)) = (self.compactor.lifetime_ms, self.options.compact_after) else {
+        let has_cutoffs = segment.cut_ms.is_some() || segment.surviving.is_some();
+        let has_room = !self.is_pressed() && self.spare_bytes() >= self.used_bytes();
+        if segment.id.is_pack || has_cutoffs || !has_room {
+            return false;
+        } else if self.catalog.has_trimmed_records(segment) {
+            return !self.has_trim_stopped(segment);
+        }
+        let Some((remaining_ms, period)) = self.remaining_ms(segment).zip(self.options.compact_after) else {
             return false;
         };
-        // One that has outlived the estimate is being kept for something, and may stay for as long again.
-        let remaining_ms = lifetime_ms.abs_diff(self.wall_ms.abs_diff(segment.rolled_ms()));
-        // Until it has been sampled, it may shrink to nothing.
-        let freed_bytes = segment.disk_bytes().saturating_sub(segment.compression.map_or(0, |_| segment.packed_bytes()));
-        let benefit = u128::from(freed_bytes) * u128::from(remaining_ms);
-        let cost = u128::from(segment.live_bytes.unwrap_or(0)) * period.saturating_mul(PAYBACK_PERIODS).as_millis();
-        let has_cutoffs = segment.cut_ms.is_some() || segment.surviving.is_some();
-        benefit < cost && !has_cutoffs && self.spare_bytes() >= self.used_bytes()
+        // Until it has been sampled, it might shrink to nothing.
+        let packed_bytes = if segment.compression.is_some() { segment.packed_bytes() } else { 0 };
+        let benefit =
+            u128::from(segment.disk_bytes().saturating_sub(packed_bytes)) * u128::from(remaining_ms);
+        let cost =
+            u128::from(segment.live_bytes.unwrap_or(0)) * period.saturating_mul(PAYBACK_PERIODS).as_millis();
+        benefit < cost
+    }
+
+    /// How much longer retention is likely to keep the segment, if the log goes on growing as it has since. A node that
+    /// holds only a part of the log overestimates that, and so compacts more than it need.
+    fn remaining_ms(&self, segment: &Segment) -> Option<u64> {
+        let age_ms = self.wall_ms.abs_diff(segment.rolled_ms());
+        let newer_bytes = (self.catalog.logged - segment.logged_through).largest();
+        let by_size = self.options.retain_bytes.and_then(|bytes| {
+            (u128::from(age_ms) * u128::from(bytes)).checked_div(newer_bytes.into())?.try_into().ok()
+        });
+        let lifetime_ms = by_size.into_iter().chain(self.options.retain_ms()).min()?;
+        // One that has outlived that is being kept for something, such as a split, and may stay for as long again.
+        Some(lifetime_ms.abs_diff(age_ms))
     }
 
     fn is_over_retained_bytes(&self) -> bool {
@@ -194,13 +203,16 @@ impl Store {
             // The next trim is likely to take the rest. But the last records of an idle stream, or the new
             // ones on a rebuilt node, must not pin all that is trimmed for long. A busy log's trim passes through
             // the last quarter of every segment, so compacting that at once would rewrite a quarter of the log.
-            let has_trim_stopped = self.wall_ms.abs_diff(segment.counted_ms) >= STOPPED_TRIM_MS;
             segment.packed_bytes() <= segment.disk_bytes() / 4
                 && self.is_due(segment)
-                && (has_trim_stopped || self.is_cache_crowded())
+                && (self.has_trim_stopped(segment) || self.is_cache_crowded())
         } else {
-            self.is_due(segment)
+            self.is_due(segment) && !self.is_left_to_retention(segment)
         }
+    }
+
+    fn has_trim_stopped(&self, segment: &Segment) -> bool {
+        self.wall_ms.abs_diff(segment.counted_ms) >= STOPPED_TRIM_MS
     }
 
     /// Whether retention has taken part of it, and has the rest still to take.
@@ -355,10 +367,26 @@ impl Store {
         })
     }
 
+    /// A sample is of whole records, and those grow to megabytes just when a node is behind and has no time for them.
+    fn sample_count(&self, number: u64) -> u64 {
+        let segment = &self.catalog.segments[&number];
+        // Cutoffs differ from stream to stream, and a pack is read by blocks.
+        if segment.id.is_pack || self.catalog.pieces_in(number).any(|(it, _)| self.cutoffs(it).version > 0) {
+            return SAMPLES;
+        }
+        // The mean size of the record that a place falls in.
+        let weighted =
+            segment.extents.iter().map(|it| (it.bytes / (it.last - it.first + 1)).saturating_mul(it.bytes));
+        let record_bytes = weighted.fold(0, u64::saturating_add) / segment.log_bytes.max(1);
+        let budget_bytes = (segment.log_bytes / SAMPLED_FRACTION).max(SAMPLES * SAMPLED_BYTES);
+        (budget_bytes / record_bytes.max(1)).clamp(1, SAMPLES)
+    }
+
     /// Spans that begin at even steps through the segment's records.
     fn spans_to_sample(&self, number: u64) -> Vec<Span> {
         let live_bytes: u64 = self.catalog.pieces_in(number).map(|(_, piece)| piece.bytes.max(1)).sum();
-        let mut places = (0..SAMPLES).map(|sample| live_bytes * (2 * sample + 1) / (2 * SAMPLES)).peekable();
+        let count = self.sample_count(number);
+        let mut places = (0..count).map(|sample| live_bytes * (2 * sample + 1) / (2 * count)).peekable();
         let (mut spans, mut start) = (Vec::new(), 0);
         for (_, piece) in self.catalog.pieces_in(number) {
             let bytes = piece.bytes.max(1);
@@ -372,12 +400,12 @@ impl Store {
     }
 
     pub(super) fn handle_sampled(&mut self, number: u64, sample: CompressionSample) {
-        let (segment, CompressionSample { plain_bytes, packed_bytes, surviving_bytes }) =
+        let (segment, CompressionSample { plain_bytes, packed_bytes, surviving_bytes, read_bytes }) =
             (self.catalog.segment(number), sample);
         segment.compression = segment.compression.or(Some((packed_bytes, plain_bytes)));
         segment.surviving = (surviving_bytes < packed_bytes).then_some((surviving_bytes, packed_bytes));
         // After a restart every segment is sampled again, which must be paced too.
-        self.compactor.moved_bytes += plain_bytes;
+        self.compactor.moved_bytes += read_bytes;
     }
 
     pub(super) fn handle_compaction_step(&mut self, step: CompactionStep) {

@@ -99,10 +99,9 @@ fn what_a_moving_trim_is_about_to_take_is_not_written_again() {
     trim_a_moving_log(10);
 }
 
+/// BUG-4471.
 #[test]
-#[ignore = "open bug: BUG-4471"]
-#[should_panic(expected = "compaction moved bytes")]
-fn open_bug_nor_is_it_if_the_segment_is_old_and_its_records_are_small() {
+fn nor_is_it_if_the_segment_is_old_and_its_records_are_small() {
     trim_a_moving_log(500);
 }
 
@@ -132,6 +131,73 @@ fn nor_is_it_if_the_segment_is_old() {
         assert!(rig.files(".pack").is_empty(), "record {index} led to a pack");
     }
     assert!(rig.files(".log").len() < 8, "segments were deleted");
+}
+
+/// A minute of a log that would compress well, and whose padding is slight.
+fn minute_of_text(options: Options) -> Rig {
+    let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..options });
+    rig.add_each(&Vec::from_iter((1..=120).map(|index| build(header(REMOTE, index), &[0], 100_000))), 500);
+    rig
+}
+
+fn kept_for(seconds: u64) -> Options {
+    Options { retain_age: Some(Duration::from_secs(seconds)), ..Options::default() }
+}
+
+#[test]
+fn text_is_written_again_only_if_it_will_be_kept_for_long() {
+    let kept_up_to = |bytes| Options { retain_bytes: Some(bytes), ..Options::default() };
+    for options in [kept_for(300), kept_up_to(60 << 20)] {
+        assert_eq!(minute_of_text(options).store.compaction_bytes(), 0);
+    }
+    for options in [kept_for(3600), kept_up_to(1 << 30), Options::default()] {
+        assert!(minute_of_text(options).kept_bytes() < 6 << 20);
+    }
+}
+
+#[test]
+fn text_does_not_wait_for_retention_on_a_disk_that_is_half_full() {
+    assert!(minute_of_text(Options { max_bytes: Some(16 << 20), ..kept_for(300) }).kept_bytes() < 8 << 20);
+}
+
+#[test]
+fn text_is_written_again_if_retention_does_not_come() {
+    for options in [kept_for(300), Options { retain_bytes: Some(60 << 20), ..Options::default() }] {
+        let mut rig = minute_of_text(options);
+        (0..20).for_each(|_| rig.pass_a_minute());
+        assert!(rig.kept_bytes() < 1 << 20, "{:?}", rig.disk.list());
+    }
+}
+
+#[test]
+fn padding_does_not_wait_for_retention() {
+    let mut rig = Rig::new(kept_for(300));
+    rig.add_each(&noises(1..=600), 100);
+    rig.pass_a_minute();
+    assert!(rig.kept_bytes() < 600 * 200 * 3 / 2, "{:?}", rig.disk.list());
+}
+
+#[test]
+fn large_records_are_sampled_in_few_places() {
+    let mut rig = Rig::open(MeteredDisk::default(), Options::default(), 0);
+    rig.add_each(&Vec::from_iter((1..=16).map(|index| noise(index, 0..10, 100_000))), 0);
+    rig.pass_a_minute();
+    assert!(rig.files(".pack").is_empty());
+    assert!((1..2 << 20).contains(&rig.store.compaction_bytes()));
+}
+
+#[test]
+fn the_log_never_waits_behind_a_whole_index_or_pack() {
+    let mut rig = Rig::open(MeteredDisk::default(), Options { cache_bytes: 0, ..Options::default() }, 0);
+    let records = Vec::from_iter((1..=400).map(|index| noise(index, 0..400, 10)));
+    rig.add_each(&records, 0);
+    (0..25).for_each(|_| rig.pass(1000));
+    assert!(rig.bytes(".index") > 1 << 20);
+    let mut rig = rig.restart();
+    assert_eq!(stamps(&rig.page(REMOTE, from(1), only(399), 1 << 20)).len(), 400);
+    rig.pass_a_minute();
+    assert!(rig.bytes(".pack") > 1 << 20);
+    assert!(rig.disk.largest_burst_bytes() <= 256 << 10, "{}", rig.disk.largest_burst_bytes());
 }
 
 #[test]

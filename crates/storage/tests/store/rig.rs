@@ -258,7 +258,7 @@ impl<D: Disk> Rig<D> {
 
 /// Counts the bytes that are read, and can fail reads.
 #[derive(Default)]
-pub struct MeteredDisk(MemoryDisk, AtomicU64, Failing);
+pub struct MeteredDisk(MemoryDisk, AtomicU64, Failing, Bursts);
 
 #[derive(Default)]
 struct Failing {
@@ -266,14 +266,25 @@ struct Failing {
     errors: AtomicU64,
 }
 
+/// Of the files other than segments: what has been written since the last sync, and the most that ever was.
+#[derive(Default)]
+struct Bursts {
+    unsynced_bytes: AtomicU64,
+    largest_bytes: AtomicU64,
+}
+
 impl MeteredDisk {
     pub fn over(disk: MemoryDisk) -> Self {
-        Self(disk, AtomicU64::default(), Failing::default())
+        Self(disk, AtomicU64::default(), Failing::default(), Bursts::default())
     }
 
     /// Every read of a file with this suffix fails, as on a bad sector.
     pub fn fail_reads(&mut self, suffix: Option<&'static str>) {
         self.2.suffix = suffix;
+    }
+
+    pub fn largest_burst_bytes(&self) -> u64 {
+        self.3.largest_bytes.load(Ordering::Relaxed)
     }
 
     pub fn take_read_bytes(&self) -> u64 {
@@ -316,10 +327,14 @@ impl Disk for MeteredDisk {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        if !name.ends_with(".log") {
+            self.3.unsynced_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        }
         self.0.write_at(name, offset, bytes)
     }
 
     fn sync(&self, name: &str) -> std::io::Result<()> {
+        self.3.largest_bytes.fetch_max(self.3.unsynced_bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
         self.0.sync(name)
     }
 
