@@ -6,7 +6,8 @@
 //!         a slow path from a slow reader. A slow reader never runs out of bytes.
 //! Except: on a short path, a burst crosses in about the time that either end takes to get round to its socket. Such
 //!         waits are the machines' own, and striping would only add to their work. So a fast one is never reported.
-//! See:    journal/90 and 650, and the gauge `sennit_link_connection_bytes_per_second`.
+//!         Between regions such a wait is no delay that matters, so a fast path is reported only when it is nearly full.
+//! See:    journal/90, 650 and 895, and the gauge `sennit_link_connection_bytes_per_second`.
 
 use std::time::Duration;
 
@@ -22,13 +23,24 @@ const CONGESTED_ONE_IN: u32 = 4;
 /// On a path with a shorter round trip than this, no window holds a connection back.
 pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(1);
 
-/// A short path is fast if it delivers this much for each second of waiting.
+/// A path is fast if it delivers this much for each second of waiting.
 const FAST_BYTES_PER_S: f64 = 128e6;
+
+/// A connection is nearly full if its receiver waits for this share of the time.
+const NEARLY_FULL: f64 = 0.75;
+
+#[derive(Debug, Default)]
+enum Path {
+    Short,
+    #[default]
+    MayBeLong,
+    BetweenRegions,
+}
 
 /// The default is for a path that may be long.
 #[derive(Debug, Default)]
 pub struct CongestionDetector {
-    is_path_short: bool,
+    path: Path,
     waiting_since: Option<Time>,
     sample: Option<WaitSample>,
 }
@@ -44,7 +56,12 @@ struct WaitSample {
 impl CongestionDetector {
     /// `round_trip` is that of the whole path while it was idle, if that is known.
     pub fn new(round_trip: Option<Duration>) -> Self {
-        Self { is_path_short: round_trip.is_some_and(|it| it < SHORT_ROUND_TRIP), ..Self::default() }
+        let is_short = round_trip.is_some_and(|it| it < SHORT_ROUND_TRIP);
+        Self { path: if is_short { Path::Short } else { Path::MayBeLong }, ..Self::default() }
+    }
+
+    pub fn between_regions() -> Self {
+        Self { path: Path::BetweenRegions, ..Self::default() }
     }
 
     /// The receiver has nothing to read, and is in the middle of an item.
@@ -63,9 +80,13 @@ impl CongestionDetector {
         sample.waited += now - since;
         let elapsed = now - sample.began;
         let sample = self.sample.take_if(|sample| sample.waits >= MIN_WAITS && elapsed >= MIN_SAMPLE)?;
-        let is_fast =
-            self.is_path_short && sample.bytes as f64 >= FAST_BYTES_PER_S * sample.waited.as_secs_f64();
-        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed && !is_fast;
+        let is_fast = sample.bytes as f64 >= FAST_BYTES_PER_S * sample.waited.as_secs_f64();
+        let is_excused = match self.path {
+            Path::Short => is_fast,
+            Path::MayBeLong => false,
+            Path::BetweenRegions => is_fast && sample.waited < elapsed.mul_f64(NEARLY_FULL),
+        };
+        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed && !is_excused;
         is_congested.then(|| (sample.bytes as f64 / elapsed.as_secs_f64()) as u64)
     }
 }

@@ -295,3 +295,19 @@ fn only_a_path_that_is_both_short_and_fast_goes_unreported() {
     assert!(is_reported(Some(2 * MS), 300_000));
     assert!(is_reported(None, 300_000));
 }
+
+#[test]
+fn a_fast_path_between_regions_is_reported_only_when_it_is_nearly_full() {
+    // A burst comes every 10 ms.
+    let is_reported = |burst_bytes, wait_ms: u32| {
+        let mut detector = CongestionDetector::between_regions();
+        (0..100).any(|count| {
+            let began = Time::default() + count * 10 * MS;
+            detector.handle_wait(began);
+            detector.handle_bytes(burst_bytes, || began + wait_ms * MS).is_some()
+        })
+    };
+    assert!(!is_reported(750_000, 5));
+    assert!(is_reported(250_000, 5), "it is slow");
+    assert!(is_reported(2_000_000, 9), "it is nearly full");
+}
