@@ -252,7 +252,8 @@ impl Replica {
                 follower.accept(ctx, log, *catch_up)
             }
             (ReplicationMessage::Replicate(replicate), Role::Follower(follower)) => {
-                ctx.flow.interval.record_replicated(ctx.now, from);
+                let bytes = replicate.record.as_ref().map_or(0, |record| record.bytes().len());
+                ctx.flow.interval.record_replicated(ctx.now, from, bytes);
                 follower.replicate(ctx, log, replicate)
             }
             (ReplicationMessage::Commit(index), Role::Follower(follower)) => follower.commit(ctx, log, index),
