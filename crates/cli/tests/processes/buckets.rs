@@ -353,15 +353,20 @@ async fn s3_lets_a_split_outlast_the_disks() {
     };
     let (east, central) = tokio::join!(pour_for_long(EAST, 96), pour_for_long(CENTRAL, 48));
     let before = downloaded_bytes(&rig.view(EAST).await);
+    eprintln!("XHEAL"); std::fs::write(std::env::var("XFILE").unwrap(), rig.shell.path(".sennit").to_str().unwrap()).unwrap();
+    let t = std::time::Instant::now();
     rig.apply(Fault::Heal);
     let probe = rig.actor(EAST);
     probe.append(&[2]).await.unwrap();
     patiently("central to catch up", rig.actor(CENTRAL).take_over(&probe.hand_over())).await.unwrap();
+    eprintln!("XCAUGHT {:?}", t.elapsed());
     assert!(
         downloaded_bytes(&rig.view(EAST).await) > before + 48 * MIB,
         "the backlog did not come from the bucket"
     );
     assert_eq!(rig.actor(CENTRAL).replay(&[1], Begin::Oldest).await.unwrap().0, [central, east].concat());
+    eprintln!("XREPLAYED {:?}", t.elapsed());
+    std::process::Command::new("sh").arg("-c").arg("mkdir -p $XFILE.d; cd $(cat $XFILE); for n in *-?; do cp $n/node.log $XFILE.d/$n.log; done").status().unwrap();
     rig.finish().await;
 }
 

@@ -15,7 +15,9 @@ use crate::shared::Shared;
 const MAX_READ_THREADS: usize = 64;
 const MAX_OTHER_THREADS: usize = 8;
 
-type Work = (BucketJob, Arc<RegionBucket>);
+type Work = (BucketJob, Arc<RegionBucket>, std::time::Instant);
+struct Short(String);
+impl std::fmt::Write for Short { fn write_str(&mut self, s: &str) -> std::fmt::Result { self.0.push_str(s); if self.0.split_once("task: ").is_some_and(|it| it.1.len() > 8) { Err(std::fmt::Error) } else { Ok(()) } } }
 
 /// Dropping this ends the threads, each once it has finished its request. Nobody joins them, since a node must be able to
 /// stop while its bucket hangs.
@@ -42,7 +44,7 @@ impl BucketThreads {
     pub fn spawn(host: &Arc<Shared>) -> io::Result<Self> {
         Ok(Self {
             reads: Pool::spawn("bucket-read", host, MAX_READ_THREADS)?,
-            backups: Pool::spawn("bucket-write", host, MAX_OTHER_THREADS)?,
+            backups: Pool::spawn("bucket-write", host, std::env::var("XT").map_or(MAX_OTHER_THREADS, |it| it.parse().unwrap()))?,
             cleanups: Pool::spawn("bucket-clean", host, MAX_OTHER_THREADS)?,
             bucket: Arc::new(RegionBucket::new(None)),
         })
@@ -58,7 +60,7 @@ impl BucketThreads {
             BucketQueue::Backup => &mut self.backups,
             BucketQueue::Cleanup => &mut self.cleanups,
         };
-        pool.submit((job, self.bucket.clone()));
+        pool.submit((job, self.bucket.clone(), std::time::Instant::now()));
     }
 }
 
@@ -84,8 +86,13 @@ impl Pool {
         let (host, receiver, unfinished) =
             (self.host.clone(), self.receiver.clone(), self.unfinished.clone());
         let work = move || {
-            for (job, bucket) in std::iter::from_fn(|| receiver.lock().recv().ok()) {
+            for (job, bucket, at) in std::iter::from_fn(|| receiver.lock().recv().ok()) {
+                let mut short = Short(String::new());
+                short.0 = format!("task: {:?}", job.queue());
+                let waited = at.elapsed();
                 let done = job.run(&*bucket);
+                let kind: String = short.0.split_once("task: ").map_or("", |it| it.1).chars().take_while(|it| it.is_alphabetic()).collect();
+                tracing::info!("XJ {kind} {} {}", waited.as_millis(), (at.elapsed() - waited).as_millis());
                 unfinished.fetch_sub(1, Ordering::Relaxed);
                 host.inbox.send(Input::Bucket(done));
             }

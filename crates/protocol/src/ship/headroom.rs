@@ -33,7 +33,7 @@ impl Headroom {
             return bytes;
         }
         let since = *self.short_since.get_or_insert(ctx.now);
-        if (ctx.now - since).max(ctx.store.bucket_outage()) < ctx.setup.tuning.scaled(HEADROOM_TIMEOUT) {
+        if (ctx.now - since).max(ctx.store.bucket_outage()) < ctx.setup.tuning.scaled(HEADROOM_TIMEOUT) * (1 + crate::timeouts::sw("XB") as u32) {
             0
         } else {
             u64::MAX

@@ -419,6 +419,7 @@ impl StreamUploads {
             return None;
         }
         reached!("an object was committed");
+        if lane.0 == 1 { tracing::info!("XU committed {:?} first={} last={}", origin, object.first, object.last()); }
         tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "archived");
         let topics = builder.state.archives.get(&origin).unwrap_or(&Archive::default()).new_topics(&upload);
         if !topics.is_empty() && !self.was_replacing && tracks_topics_in_bucket(ctx.store.version()) {

@@ -459,8 +459,19 @@ fn evict(ctx: &mut NodeContext, replicas: &[Replica]) {
     let everywhere = RemoteRegions::shipped(ctx);
     let shipped = admitted.iter().map(|(it, clock)| (*it, Stamp::end_of(everywhere[it.origin]).min(*clock)));
     let mut chosen = ctx.store.choose_evictions(cache_bytes, &shipped.collect());
+    let first = chosen.len();
     if chosen.is_empty() {
         chosen = ctx.store.choose_evictions(unshipped_bytes, &admitted);
+    } else if crate::timeouts::sw("XA") > 0 && used_bytes > room_bytes / 8 * crate::timeouts::sw("XA") {
+        for (stream, last) in ctx.store.choose_evictions(unshipped_bytes, &admitted) {
+            chosen.entry(stream).and_modify(|it| *it = last.max(*it)).or_insert(last);
+        }
+    }
+    if ctx.is_period_start(Duration::from_secs(1)) {
+        let of = |o: u8| { let s = Stream { lane: Lane(1), origin: Origin(o) };
+          (ctx.store.pieces(s, 0..=Index::MAX).map(|it| it.bytes).sum::<u64>() >> 20, ctx.store.held(s).next().map(|it| *it.start()), chosen.get(&s).copied(), ctx.store.archived(s), ctx.store.tip(s).position.index) };
+        let r = ctx.flow.scheduler.report(&ctx.flow.interval, None);
+        tracing::info!("XS used={} first={first} e={:?} c={:?} out={} in={} comp={}", used_bytes >> 20, of(0), of(1), r.egress_bytes_per_s >> 20, r.ingress_bytes_per_s >> 20, r.compaction_bytes_per_s >> 20);
     }
     for (stream, last) in chosen {
         let needed = ctx.known.ranges.needed.get(&stream).map_or(Index::MAX, |(records, _)| *records.start());

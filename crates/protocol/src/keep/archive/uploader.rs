@@ -88,7 +88,7 @@ impl Uploader {
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         let gathering =
             self.uploads.values().filter(|it| matches!(it.stage, UploadStage::Gathering(_))).count();
-        for _ in gathering + self.sending.len()..MAX_OBJECTS {
+        for _ in gathering + self.sending.len()..MAX_OBJECTS + crate::timeouts::sw("XO") as usize {
             let queued = self.uploads.values_mut().filter(|it| matches!(it.stage, UploadStage::Queued));
             let Some(upload) = queued.min_by_key(|it| it.began) else { break };
             let until = ctx.store.tip(upload.request.stream).position.index.min(upload.request.last);
@@ -185,12 +185,14 @@ impl PendingUpload {
         }
         // O1: a request may be carried out twice, and the second upload must not touch the first's object.
         let id = ctx.random.u64(..);
+        if stream.lane.0 == 1 { tracing::info!("XU gathered {:?} first={first} n={} in {:?}", stream.origin, records.len(), ctx.now - self.began); }
         let ticket = ctx.store.upload(archive.clone(), id, first, std::mem::take(records));
         self.stage = UploadStage::Sending(ticket);
         Some(ticket)
     }
 
     fn end(&mut self, ctx: &mut NodeContext, progress: UploadProgress) {
+        if self.request.stream.lane.0 == 1 { tracing::info!("XU ended {:?} first={} in {:?}", self.request.stream.origin, self.request.first, ctx.now - self.began); }
         self.stage = UploadStage::Ended(progress);
         self.send_progress(ctx);
     }
