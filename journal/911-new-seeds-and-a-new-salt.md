@@ -14,7 +14,7 @@
 
 ## The scripts under `SENNIT_SIM_SALT=7041`
 
-About half of them ran: 812 passed, and 7 failed. None of those was changed, so each still fails under this salt.
+Two thirds of them ran: 812 passed, and 7 failed. None of those was changed, so each still fails under this salt.
 
 | Script | Cause |
 |---|---|
@@ -24,5 +24,6 @@ About half of them ran: 812 passed, and 7 failed. None of those was changed, so 
 | `a_head_that_has_yet_to_hear_of_a_lane…` | Its append was stamped before the split. |
 | `retention_trims_a_lane_whose_history…` | By reading, its set-up left the history on a present member. |
 | `admission_does_not_wait_for_the_repair…` | By reading, its set-up did not make the wiped node the head. |
+| `a_reservation_that_is_open_across_a_change…` | In one case, its set-up held no slot open. Why was not traced. |
 
-The last four stopped in their set-ups, and so judged nothing.
+The last five stopped in their set-ups, and so judged nothing more.
