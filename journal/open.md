@@ -21,7 +21,8 @@ These are what the fixes leave:
 - A lone survivor cannot look up topics for a new client.
 - The controller still lowers `min_replicas` to the size of a smaller region. Only the simulator reaches that (BUG-4120).
 - A lost region's change of retention can outlive its earlier change of configs, and the seeds of lifetimes now allow that (BUG-4140).
-- `test_a_backlog_wider_than_the_brokers_memory…` waits for a passing peak, and has missed it on 0.6.0 and since. It is not traced.
+- A Kafka broker whose read-ahead is full takes back more reservations than it needs, which costs rereads. On one core, 570 to 760 MiB of 768 were left in use after five stalled consumers.
+  `test_a_backlog_wider_than_the_brokers_memory…` waited for 700, and so failed by chance. It now adds stalled consumers until it sees that much, which slow fetches could still miss.
 - After an overrule of the epoch lane, which loses no commit, Kafka partitions with no commit are refused too ([649](649-breaking-the-fixes-of-offsets-and-groups.md)).
 - From reading: in a second region, Streams reckons a new instance to lag by 2^39, and so moves stateful tasks late. Its admin client lacks the group's `client.id`, so it can be refused the commits after a move.
 - On a lone survivor, `admin exclude` exits with 1 after 30 s, though it took effect. A trim of `_home.TOPIC` stops new replicas' updates until it is deleted ([648](648-testing-the-native-fixes.md)).

@@ -14,7 +14,6 @@ from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import CONFLUENT, FRANZ, PATIENCE_S, SARAMA, Record
-from members import poll_until
 from wire import EARLIEST, LATEST, METADATA, Connection, batch, one_topic
 
 
@@ -168,10 +167,12 @@ def test_a_backlog_wider_than_the_brokers_memory_is_read_whole_past_consumers_th
     for partition, _ in itertools.product(partitions, range(6)):
         producer.produce(topic, b"x" * 10_000, partition=partition)
     assert producer.flush(PATIENCE_S) == 0
-    stalled = [Connection(address) for _ in range(5)]
-    for connection in stalled:
-        connection.fetch(topic, dict.fromkeys(partitions, 0), max_bytes=1)
-    poll_until(lambda: cluster.pool_use("east-1", "kafka_read_ahead_bytes") > 700 << 20)
+    # A full pool takes back every reservation that is a second old, so it may be far from full after any fixed count of these.
+    stalled, deadline = [], time.monotonic() + PATIENCE_S
+    while len(stalled) < 5 or cluster.pool_use("east-1", "kafka_read_ahead_bytes") <= 700 << 20:
+        assert time.monotonic() < deadline
+        stalled.append(Connection(address))
+        stalled[-1].fetch(topic, dict.fromkeys(partitions, 0), max_bytes=1)
     broker, offsets, deadline = Connection(address), dict.fromkeys(partitions, 0), time.monotonic() + PATIENCE_S
     while set(offsets.values()) != {6}:
         for partition, fetched in broker.fetch(topic, offsets).items():
