@@ -1,8 +1,8 @@
 # 911: New seeds, and a new salt
 
-2027-01-10. Status: a record. Code: f92348a2, so before the fixes of BUG-4765, 4766, 4815, 4816 and 4820.
+2027-01-10. Status: a record. Code: `faults` ran on 0.7.0's final code. The rest ran on f92348a2, so before the fixes of BUG-4765, 4766, 4815, 4816 and 4820.
 
-**2,400 new seeds ended, of the 5,000 that were planned. Ten failed, and one of those was a fault of the product.** The machine was shared with the audit and with builds.
+**Of 5,000 new seeds, eleven failed. One was a fault of the product, nine were faults of the tests, and one is not traced.**
 
 | Family | From | Seeds | Failed |
 |---|--:|--:|---|
@@ -10,7 +10,7 @@
 | `overrules` | 104200000 | 300 | One by BUG-4820. Eight because the test did not declare its crashes, so promise 8 blamed a split for the wait. Three of those were traced, and all pass once the crashes are declared. |
 | `readers` | 104300000 | 400 | None |
 | `lifetimes` | 104400000 | 100 | One, by a wrong check (BUG-4830) |
-| `faults` | 104000000 | Stopped after about half an hour, with no count | None by then |
+| `faults` | 104000000 | 2,600 | 104001920, which is **not traced.** In a region with one replica of each lane, a node's range map stays incomplete after the faults end. |
 
 ## The scripts under `SENNIT_SIM_SALT=7041`
 

@@ -132,7 +132,8 @@ These are what the fixes leave:
 ### Tests
 
 - **Most of the planted bugs have not run on 0.7.0.** They all apply. Of 39 that ran, two survived, and now have tests ([905](905-releasing-0.7.0.md)). 4040, 4400, the 109 that moved and most from 4541 on have never run, and 18 bugs have only seeds (750). BUG-611's script does not catch its bug.
-- Of 5,000 new seeds, 2,400 ended. Under a new salt, two thirds of the scripts ran, and seven failed: one by BUG-4840, and six in their set-ups or expectations ([911](911-new-seeds-and-a-new-salt.md)).
+- **Seed 104001920 fails, and is not traced:** with one replica of each lane, a node's range map stays incomplete after the faults end.
+- Under a new salt, two thirds of the scripts ran, and seven failed: one by BUG-4840, and six in their set-ups or expectations ([911](911-new-seeds-and-a-new-salt.md)).
 - BUG-3588, 4552, 4810 and 4840 have no test that is expected to fail, nor have 303, 305 and 307, which are faults of tests.
 - No recording has an overrule. The upgrade's load is light, and its new checks were never seen to fail. The manual's upgrade on Kubernetes has not run.
 - Scenes follow the default, so those that had 16 lanes now have one for each node, with the same targets. The test of growth has five nodes a region on a machine of under 24 cores.
