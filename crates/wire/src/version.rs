@@ -12,19 +12,19 @@ use std::fmt;
 use crate::Wire;
 
 /// The newest version that this program speaks to other nodes.
-pub const PEER_VERSION: u32 = 8;
+pub const PEER_VERSION: u32 = 9;
 
 /// The oldest. It is the newest of the oldest release that an upgrade can roll from, node by node.
-pub const MIN_PEER_VERSION: u32 = 8;
+pub const MIN_PEER_VERSION: u32 = 9;
 
 /// The newest version that is spoken between a client and a node.
-pub const CLIENT_VERSION: u32 = 8;
+pub const CLIENT_VERSION: u32 = 9;
 
 /// The oldest.
-pub const MIN_CLIENT_VERSION: u32 = 8;
+pub const MIN_CLIENT_VERSION: u32 = 9;
 
 /// The newest format of data folders and buckets. All from [`BASE_VERSION`] on are read, and always will be.
-pub const STORE_FORMAT: u32 = 8;
+pub const STORE_FORMAT: u32 = 9;
 
 const _: () = assert!(STORE_FORMAT <= PEER_VERSION, "nodes send each other what they store");
 

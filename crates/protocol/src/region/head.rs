@@ -325,7 +325,7 @@ fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl Ra
         .filter(|(_, it)| log.state.catalogue.may_announce(ctx, &it.definition));
     let mut news = LaneTopics::default();
     for (&id, topic) in topics {
-        news.counts.push((id, ShardCount::for_lanes(&topic.definition, ctx.store.version()).0));
+        news.counts.push((id, ShardCount::for_lanes(&topic.definition).0));
         if topic.definition.options.raised_to > 0 && !topic.is_deleted() {
             news.raised.push((
                 id,

@@ -291,10 +291,10 @@ impl ShardCount {
         Self(topic.shards | if topic.options.is_deleted { Self::DELETED } else { 0 })
     }
 
-    /// As lanes are told it, on stores of this format.
-    pub fn for_lanes(topic: &TopicDefinition, format: u32) -> Self {
+    /// As lanes are told it.
+    pub fn for_lanes(topic: &TopicDefinition) -> Self {
         let is_group_log = topic.name.starts_with(GROUP_PREFIX) && !topic.options.is_deleted;
-        let mark = if is_group_log && super::legacy::marks_group_logs(format) { Self::GROUP_LOG } else { 0 };
+        let mark = if is_group_log { Self::GROUP_LOG } else { 0 };
         Self(Self::of(topic).0 | mark)
     }
 

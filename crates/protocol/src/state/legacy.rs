@@ -18,27 +18,8 @@ pub(super) const PAGED_SINCE: u32 = 5;
 /// A page has no label, so its rows are always of this format.
 pub(super) const ROW_FORMAT: u32 = PAGED_SINCE;
 
-/// Whether the lanes of a store of this format may mark groups' logs in their counts of shards.
-pub(super) fn marks_group_logs(format: u32) -> bool {
-    format >= 8
-}
-
-/// Whether a store of this format keeps what sets the offsets of regions and restores apart.
-pub(crate) fn stores_numberings(format: u32) -> bool {
-    format >= 8
-}
-
-/// Whether a store of this format keeps where topics begin in the bucket, and what has yet to be freed there.
-pub(crate) fn tracks_topics_in_bucket(format: u32) -> bool {
-    format >= 8
-}
-
 /// Whether the entries of a checkpoint's decisions say which keys they named.
 pub(super) fn records_keys(format: u32) -> bool {
-    format >= 8
-}
-
-pub(crate) fn stores_erasures(format: u32) -> bool {
     format >= 8
 }
 

@@ -18,9 +18,7 @@ use crate::control::health::failure_detector::FailureDetector;
 use crate::control::health::standstills::Standstills;
 use crate::control::health::view::{ClusterView, min_members};
 use crate::messages::Heartbeat;
-use crate::state::{
-    ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement, legacy,
-};
+use crate::state::{ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement};
 use crate::timeouts::{
     CONTROLLER_MEMBER_TIMEOUT, FIRST_PROBATION, FULL_DISK_HOLD_DOWN, GENERATION_OPEN_TIMEOUT,
     MAX_TRANSFER_WAIT, PROBATION_RESET_DELAY,
@@ -93,9 +91,7 @@ impl Planner {
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
         map.written_off.extend(ctx.remote_origins().filter(|it| RemoteRegions::is_written_off(ctx, *it)));
         map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
-        if legacy::stores_numberings(ctx.store.version()) {
-            map.restored_numbering = map.restored_numbering.max(ctx.known.regions.restored_numbering());
-        }
+        map.restored_numbering = map.restored_numbering.max(ctx.known.regions.restored_numbering());
         map.signing_key = map.signing_key.or(ctx.setup.spare_signing_key);
         map.set_retired_by_someone(
             ctx.setup.origin,

@@ -30,7 +30,6 @@ use super::{CutoffsFile, LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, TopicHorizons, UploadProgress, UploadRequest};
-use crate::state::legacy::tracks_topics_in_bucket;
 use crate::state::{
     Change, Comparison, ExplicitCutoffs, LaneState, OrderPlace, RegionUuids, UndoChange, UndoMark,
 };
@@ -421,7 +420,7 @@ impl StreamUploads {
         reached!("an object was committed");
         tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "archived");
         let topics = builder.state.archives.get(&origin).unwrap_or(&Archive::default()).new_topics(&upload);
-        if !topics.is_empty() && !self.was_replacing && tracks_topics_in_bucket(ctx.store.version()) {
+        if !topics.is_empty() && !self.was_replacing {
             builder.change(ctx, Change::TopicsBegin(origin, topics, object.first));
         }
         builder.change(ctx, Change::Archive(origin, upload));

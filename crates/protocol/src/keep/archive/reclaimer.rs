@@ -22,7 +22,6 @@ use super::purging::Purging;
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::RecordBuilder;
 use crate::messages::BackupPoint;
-use crate::state::legacy::tracks_topics_in_bucket;
 use crate::state::{Change, LoggedAt, ReclaimChange};
 
 /// A pass begins once in this many times `upload_after` at most, so that steady expiry costs one rewrite for as many objects.
@@ -238,9 +237,7 @@ fn has_work(ctx: &NodeContext, builder: &RecordBuilder) -> bool {
             ctx.store.last_droppable_epoch(Stream { lane: builder.stream.lane, origin: *origin });
         builder.state.reclaims.has_work(*origin, cutoffs, last_epoch)
     };
-    builder.state.retention.cutoffs.iter().any(has_work)
-        && tracks_topics_in_bucket(ctx.store.version())
-        && !has_loss(ctx, builder)
+    builder.state.retention.cutoffs.iter().any(has_work) && !has_loss(ctx, builder)
 }
 
 pub(super) fn has_loss(ctx: &NodeContext, builder: &RecordBuilder) -> bool {

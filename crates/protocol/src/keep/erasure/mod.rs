@@ -28,7 +28,6 @@ use crate::lane::log::{Log, RecordBuilder};
 use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ArchiveMessage, BackupPoint, ConnectionId, HeadMessage, HideRequest, Message};
 use crate::region::epoch::{change_erasures, order_erasure};
-use crate::state::legacy::stores_erasures;
 use crate::state::{ErasureChange, LaneState};
 use crate::timeouts::{RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
 
@@ -125,7 +124,7 @@ impl Eraser {
     }
 
     pub fn handle_purge(ctx: &mut NodeContext, purge: Purge) {
-        if purge.version != ctx.store.purge().version && stores_erasures(ctx.store.version()) {
+        if purge.version != ctx.store.purge().version {
             tracing::info!("purging this disk of erased entries");
             ctx.store.begin_purge(purge);
             ctx.known.ranges.is_stale = true;
@@ -230,7 +229,7 @@ impl Hiding {
 }
 
 fn may_lead(ctx: &NodeContext, state: &LaneState) -> bool {
-    !ctx.is_rolled_back() && !state.catalogue.is_incomplete(ctx) && stores_erasures(ctx.store.version())
+    !ctx.is_rolled_back() && !state.catalogue.is_incomplete(ctx)
 }
 
 /// The order as it is to be logged, unless it is mistaken.

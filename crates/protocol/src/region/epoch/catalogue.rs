@@ -37,7 +37,7 @@ pub(crate) fn create_topic(
     room: Room,
 ) -> Result<Response, Refusal> {
     let (first, mut definition) = new.define(ctx.setup.origin).map_err(|_| Refusal::Malformed)?;
-    definition.is_numbered_apart = legacy::stores_numberings(ctx.store.version());
+    definition.is_numbered_apart = true;
     let (catalogue, known) = (&builder.state.catalogue, &builder.state.catalogue.topics);
     let topic = match catalogue.latest(first) {
         None => first,
