@@ -1,0 +1,13 @@
+# BUG-5703: an empty new lane stops a region
+
+2027-01-10. Severity: high. Status: **open**.
+
+**Kind.** Outages and stalls.
+
+**What happens.** A new lane that loses its disks before its first entry stops remote entries, and reads of old shards.
+
+**How to avoid it.** Overrule that lane.
+
+**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+
+**Test.** [`growth/an_empty_new_lane_stops_a_region.py`](../testing/reproductions/growth/an_empty_new_lane_stops_a_region.py), listed as `open`.
