@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sennit_wire::{Bookmark, GROUP_PREFIX, KAFKA_GROUPS_TOPIC, SNAPSHOT_PREFIX, Shard, ShardSet};
 
-use crate::machine::{EraseShards, EraseTopic, FindTopics};
+use crate::machine::{EraseShards, EraseTopic, FindTopics, Sleep, TRIM_LEASE};
 use crate::{BadTopic, Client, ReadError, Session, Start, TopicError, TrimError, Until};
 
 /// Where the log may have other copies of some entries, by name. An erasure of those entries leaves these.
@@ -20,6 +20,13 @@ pub struct Copies {
 }
 
 impl Client {
+    /// Waits until no reader gives entries that were trimmed before this call. That is one [lease](TRIM_LEASE) for a reader, one for
+    /// a gateway's own buffer behind it, and one for the trim to reach the replicas.
+    #[doc(hidden)]
+    pub async fn outwait_read_ahead(&self) {
+        self.shared().run(Sleep::new(3 * TRIM_LEASE)).await
+    }
+
     /// Deletes a topic, and has every region take its entries off its disks and out of its bucket, with those of any deleted topic
     /// that had the name. It needs the grant to erase the topic, and cannot be undone.
     ///
@@ -29,7 +36,9 @@ impl Client {
         if name == KAFKA_GROUPS_TOPIC {
             return Err(BadTopic::Permanent.into());
         }
-        self.shared().run(EraseTopic::new(name)).await
+        self.shared().run(EraseTopic::new(name)).await?;
+        self.outwait_read_ahead().await;
+        Ok(())
     }
 }
 
@@ -43,7 +52,9 @@ impl Session {
     ) -> Result<(), TrimError> {
         let sets = self.client().for_trim(shards.into_iter().map(Into::into).collect()).await?;
         let shards = ShardSet::all_known_shards(sets).ok_or(TrimError::ByKey)?;
-        self.client().shared().run(EraseShards::new(self.state(), shards, before)?).await
+        self.client().shared().run(EraseShards::new(self.state(), shards, before)?).await?;
+        self.client().outwait_read_ahead().await;
+        Ok(())
     }
 
     /// Reads what this region has left of these shards, up to the bookmark if there is one, to find their [`Copies`].

@@ -102,6 +102,8 @@ pub enum Request {
         id: u64,
         stream: Stream,
         selection: Selection,
+        /// It leaves out what retention has taken.
+        only_trims: bool,
     },
     /// To the epoch lane's head: changes the region's settings, if these are their next revision. Either way the answer
     /// has the present ones. So a request that was long delayed cannot undo a later one.

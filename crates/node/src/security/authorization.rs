@@ -64,7 +64,7 @@ impl Permissions<'_> {
             Request::Count { shards, .. } if shards.iter().all(|shard| self.0.grants.may_append(*shard)) => {
                 None
             }
-            Request::Cutoffs { id, stream, selection } => {
+            Request::Cutoffs { id, stream, selection, .. } => {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
             // A trim counts, to learn how far it may erase.

@@ -335,7 +335,7 @@ impl Server {
                 let response = self.counter.count(ctx, &mut self.replicas, id, stream, &shards, at);
                 ctx.respond(from, response);
             }
-            Request::Cutoffs { id, stream, selection } => {
+            Request::Cutoffs { id, stream, selection, only_trims } => {
                 let replica = self.replicas.get(usize::from(stream.lane.0));
                 let response = if !selection.fits(ctx.setup.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
@@ -347,7 +347,7 @@ impl Server {
                         missed: replica
                             .map(|it| missed_of(&it.log().state, stream, &selection))
                             .unwrap_or_default(),
-                        cutoffs: cutoffs_of(ctx, stream, selection),
+                        cutoffs: cutoffs_of(ctx, stream, selection, only_trims),
                         expired: expired.into(),
                         last_dropped: match ctx.setup.cluster.region(stream.origin) {
                             Some(_) => ctx.store.trim(stream).through.into(),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use sennit::{Bookmark, GroupOptions, ReadError, Retain, Session, Start, TrimError, Until};
+use sennit::{Bookmark, GroupError, GroupOptions, ReadError, Retain, Session, Start, TrimError, Until};
 use sennit_checker::marks::mark;
 use sennit_sim::{BucketFault, Death, ObjectHarm, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stamp};
@@ -472,6 +472,60 @@ fn status_names_a_bucket_that_keeps_versions_and_a_former_one() {
         said.contains("the old versions") && said.contains(&format!("the former bucket {former}")),
         "{said}"
     );
+}
+
+/// BUG-5101. Each has fetched every entry, and has given one. The first reader has even met its end.
+#[test]
+fn readers_and_members_give_nothing_that_they_fetched_before_a_trim_or_an_erasure() {
+    for is_erased in [false, true] {
+        let mut world = filled(&[3, 1]);
+        call(&mut world, EAST, async move |session| {
+            let people = session.client().topic("people").await.unwrap();
+            let end = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
+            let mut readers = Vec::new();
+            for until in [Until::End, Until::Forever] {
+                let mut reader = session.read([&people], Start::Beginning, until).await.unwrap();
+                reader.next().await.unwrap().unwrap();
+                readers.push(reader);
+            }
+            let mut member = session.join_group("mailer", &people, GroupOptions::default()).await.unwrap();
+            member.next_batch(1).await.unwrap().unwrap();
+            member.commit().await.unwrap();
+            match is_erased {
+                true => drop(session.erase([&people], &end).await.unwrap()),
+                false => session.trim([&people], &end).await.unwrap(),
+            }
+            for mut reader in readers {
+                let next = reader.next().await;
+                assert!(matches!(next, Some(Err(ReadError::Trimmed { .. }))), "{next:?}");
+            }
+            let next = member.next_batch(1).await;
+            assert!(matches!(next, Some(Err(GroupError::Trimmed { .. }))), "{next:?}");
+        });
+    }
+}
+
+/// A reader that is slower than its lease loses nothing by a trim of what it has had. One from `oldest` that has given nothing moves on.
+#[test]
+fn a_trim_fails_no_reader_that_does_not_want_its_entries() {
+    let mut world = filled(&[3, 1]);
+    let all = Vec::from_iter(survey(&mut world, EAST, "people").into_iter().map(|it| it.0));
+    call(&mut world, EAST, async move |session| {
+        let people = session.client().topic("people").await.unwrap();
+        let mut slow = session.read([&people], Start::Beginning, Until::End).await.unwrap();
+        let mut oldest = session.read([&people], Start::Oldest, Until::End).await.unwrap();
+        std::future::poll_fn(|context| oldest.poll_output(context)).await;
+        for stamp in &all[..4] {
+            assert_eq!(slow.next().await.unwrap().unwrap().stamp, *stamp);
+            session.trim([&people], &slow.bookmark()).await.unwrap();
+        }
+        for mut reader in [slow, oldest] {
+            for stamp in &all[4..] {
+                assert_eq!(reader.next().await.unwrap().unwrap().stamp, *stamp);
+            }
+            assert!(reader.next().await.is_none());
+        }
+    });
 }
 
 #[test]
