@@ -168,6 +168,16 @@ pub enum Request {
         id: u64,
         erasure: Box<crate::Erasure>,
     },
+    /// To the epoch lane's head: asks whether the region has committed this order. Answered by [`Response::ErasureFound`].
+    FindErasure {
+        id: u64,
+        erasure: Box<crate::Erasure>,
+    },
+    /// To the epoch lane's head: logs an entry that says nothing, so that the other regions have something to answer. Answered by
+    /// [`Response::Trimmed`] once that is committed.
+    MarkCatalogue {
+        id: u64,
+    },
 }
 
 impl Request {
@@ -348,6 +358,10 @@ pub enum Response {
         lane: Lane,
         id: AppendId,
         lag_ms: u16,
+    },
+    ErasureFound {
+        id: u64,
+        is_ordered: bool,
     },
 }
 

@@ -422,7 +422,11 @@ impl Calls {
             (Some(Request::Report { .. }), Response::Report { .. })
             | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::SetSettings { .. } | Request::MarkBucket { .. }), Response::Settings { .. })
-            | (Some(Request::Trim { .. } | Request::Erase { .. }), Response::Trimmed { .. })
+            | (
+                Some(Request::Trim { .. } | Request::Erase { .. } | Request::MarkCatalogue { .. }),
+                Response::Trimmed { .. },
+            )
+            | (Some(Request::FindErasure { .. }), Response::ErasureFound { .. })
             | (Some(Request::Clocks { .. }), Response::Clocks { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Count { .. }), Response::Counts { .. })

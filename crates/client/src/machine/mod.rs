@@ -69,7 +69,7 @@ pub(crate) use self::barrier::SeeEpoch;
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::entry::Entry;
-pub(crate) use self::erase::{EraseShards, EraseTopic};
+pub(crate) use self::erase::{AskAboutErasure, AwaitPlaces, FindLastTopic, MarkCatalogue};
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{
@@ -299,6 +299,7 @@ impl ClientCore {
             | Response::AdminAck { id }
             | Response::Settings { id, .. }
             | Response::Counts { id, .. }
+            | Response::ErasureFound { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }

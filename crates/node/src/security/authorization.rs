@@ -106,7 +106,10 @@ impl Permissions<'_> {
                 };
                 (granted.is_empty() || !shards.all(may_trim)).then(|| refused(id))
             }
-            Request::Erase { id, erasure } => {
+            Request::MarkCatalogue { id } => {
+                (self.0.grants.erase.is_empty() && self.0.grants.trimmable().is_empty()).then(|| refused(id))
+            }
+            Request::Erase { id, erasure } | Request::FindErasure { id, erasure } => {
                 let granted = &self.0.grants.erase;
                 let may_erase = !granted.is_empty()
                     && erasure.topics.keys().all(|topic| granted.contains_topic(*topic))
