@@ -1,13 +1,15 @@
 # BUG-5006: one key's bookmark trims other keys
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of the SDKs exported one account with `read --key ann --only --bookmark`, and trimmed the topic before that bookmark. All 40 accounts went. An erasure and a trim behind a snapshot did the same.
 
-**What happens.** A trim or an erasure up to the bookmark of one key's reader takes every other key's entries too.
+**Cause.** The bookmark had moved past the other keys' entries, and a trim looked only at its places. See [BUG-5209](bug-5209-one-keys-bookmark-makes-another-reader-skip.md).
 
-**How to avoid it.** Use only the bookmark of a read with no filter.
+**Fix.** A trim, an erasure and a trim behind a snapshot fail with `ByKey` if the bookmark's reader named any key, before anything is changed. That goes further than the filter alone, because a bookmark that 0.7 stored says that keys were named, and not whether they filtered.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**With other features.** It is a check of the bookmark alone, so raises, growth, restores, overrules, new regions and quotas make no difference.
 
-**Test.** [`sdk/a_keys_bookmark_trims_other_keys.py`](../testing/reproductions/sdk/a_keys_bookmark_trims_other_keys.py), listed as `open`.
+**Cost.** The bookmark of an unfiltered read by key no longer trims that key's shard. `bookmark split` makes a shard's bookmark of it, which does. A split keeps a filter.
+
+**Test.** `key_reads::a_filtered_bookmark_serves_its_keys_or_fewer_and_nothing_that_would_pass_the_others`, and [`sdk/a_keys_bookmark_trims_other_keys.py`](../testing/reproductions/sdk/a_keys_bookmark_trims_other_keys.py).

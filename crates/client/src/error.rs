@@ -198,7 +198,7 @@ pub enum BadConditions {
     )]
     OtherHistory,
     #[error(
-        "the topic's count of shards was raised, so entries with this tag meet only on shard {0}; append by the tag as a key, or put the tag on a numbered shard"
+        "a tag or a guard is not one of the entry's keys, so it could miss other entries, which meet on shard {0}; append by that name as a key too"
     )]
     TagNotAKey(Shard),
 }
@@ -352,6 +352,10 @@ pub enum ReadError {
     UnknownShard(Shard),
     #[error("the bookmark is for other shards; use it with the shards that it was taken on")]
     OtherShards,
+    #[error(
+        "the bookmark's reader had only some keys' entries, so this read would skip the others; use it with `only`, and those keys or fewer"
+    )]
+    OtherKeys,
     #[error("the bookmark or stamp cannot be used: {0}")]
     Bookmark(ContextError),
     #[error(
@@ -466,7 +470,9 @@ impl From<Outage> for ReadError {
 pub enum TrimError {
     #[error("a trim must name at least one shard")]
     NoShards,
-    #[error("a key cannot be trimmed, since its shard has other keys; name the topic, or shards of it")]
+    #[error(
+        "a key cannot be trimmed, since its shard has other keys; name the topic, or shards of it, and use the bookmark of a read that named no key"
+    )]
     ByKey,
     #[error("the bookmark is not for all of those shards, so it does not say how far to trim them")]
     OtherShards,
@@ -579,11 +585,6 @@ pub enum TopicError {
     Collision(String),
     #[error("the bookmark names a topic or a shard that this region has yet to hear of; try again")]
     NotYetHere,
-    #[error(
-        "{0} has not answered, and may have made another topic of that name, so nothing was erased; try again once it is in \
-         reach, or retired"
-    )]
-    Unheard(String),
     #[error("the catalogue of topics did not answer in time; try again, or see `sennit status`")]
     Unavailable,
     #[error(transparent)]
@@ -595,10 +596,7 @@ pub enum TopicError {
 impl TopicError {
     /// Whether the cause passes. A creation that timed out may have happened, and is safe to repeat.
     pub fn is_retryable(&self) -> bool {
-        matches!(
-            self,
-            Self::NotYetHere | Self::Unheard(_) | Self::Unavailable | Self::Refused(Refusal::DiskFull)
-        )
+        matches!(self, Self::NotYetHere | Self::Unavailable | Self::Refused(Refusal::DiskFull))
     }
 }
 

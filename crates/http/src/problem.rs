@@ -331,7 +331,9 @@ impl From<ReadError> for Problem {
             | ReadError::EndUnknown(_)
             | ReadError::RolledBack
             | ReadError::MadeAnew => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            ReadError::Bookmark(_) | ReadError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
+            ReadError::Bookmark(_) | ReadError::OtherShards | ReadError::OtherKeys => {
+                (StatusCode::BAD_REQUEST, "bad_bookmark")
+            }
         };
         Self { retryable: error.is_retryable(), ..Self::new(status, code, error) }
     }
@@ -348,7 +350,6 @@ impl From<TopicError> for Problem {
             | TopicError::OtherRetention { .. }
             | TopicError::Collision(_)
             | TopicError::BeingDeleted(_) => (StatusCode::CONFLICT, "topic_exists"),
-            TopicError::Unheard(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             TopicError::NotYetHere => (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here"),
             TopicError::Unavailable | TopicError::Outage(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")

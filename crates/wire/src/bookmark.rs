@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::{
-    Anchor, ClusterId, Context, Decoder, Encoder, KeyHash, Malformed, Origin, PerOrigin, Shard, ShardSet,
-    SignedPositions, Stamp, Trailing, Wire,
+    Anchor, ClusterId, Context, Decoder, Encoder, FilterDigest, KeyHash, Malformed, Origin, PerOrigin, Shard,
+    ShardSet, SignedPositions, Stamp, Trailing, Wire,
 };
 
 /// Ascending inclusive ranges that do not touch. See [`shard_ranges`].
@@ -29,6 +29,8 @@ pub struct Bookmark {
     pub ahead: Trailing<Vec<BookmarkPart>>,
     /// The keys that its reader named, if any.
     pub keys: KeysDigest,
+    /// The keys that its reader was limited to, if any. It has passed over the other entries of their shards.
+    pub filter: FilterDigest,
     /// Its reader began with the oldest entries and had yet to find them, so a read from here looks for them again.
     /// Only the text keeps this. A snapshot or a group must have an exact place, and gets the one above.
     pub is_from_oldest: bool,
@@ -71,13 +73,24 @@ impl KeysDigest {
     }
 }
 
-/// Two bookmarks are equal if they are the same place, whatever was named or signed on the way there.
+/// Two bookmarks are equal if they are the same place in the same entries, whatever was named or signed on the way there.
 impl PartialEq for Bookmark {
     fn eq(&self, other: &Self) -> bool {
-        let Self { cluster, shards, delivered, began, anchors, ahead, is_from_oldest, keys: _, signed: _ } =
-            self;
+        let Self {
+            cluster,
+            shards,
+            delivered,
+            began,
+            anchors,
+            ahead,
+            is_from_oldest,
+            filter,
+            keys: _,
+            signed: _,
+        } = self;
         (cluster, shards, delivered, began) == (&other.cluster, &other.shards, &other.delivered, &other.began)
             && (anchors, ahead, is_from_oldest) == (&other.anchors, &other.ahead, &other.is_from_oldest)
+            && *filter == other.filter
     }
 }
 
@@ -109,12 +122,17 @@ impl Wire for Bookmark {
         self.cluster.encode(out);
         self.shards.encode(out);
         (self.delivered, self.began).encode(out);
-        if self.ahead.0.is_empty() && self.keys == KeysDigest::default() {
+        let is_filtered = !self.filter.keys().is_empty();
+        if self.ahead.0.is_empty() && self.keys == KeysDigest::default() && !is_filtered {
             return self.anchors.encode(out);
         }
         self.anchors.0.encode(out);
         self.ahead.0.encode(out);
-        Trailing(self.keys).encode(out);
+        if !is_filtered {
+            return Trailing(self.keys).encode(out);
+        }
+        self.keys.encode(out);
+        self.filter.encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
@@ -159,6 +177,7 @@ impl Bookmark {
             anchors: Trailing(anchors),
             ahead: Trailing::default(),
             keys: KeysDigest::default(),
+            filter: FilterDigest::default(),
             is_from_oldest: false,
             signed: SignedPositions::default(),
         }
@@ -176,6 +195,7 @@ impl Bookmark {
             anchors,
             ahead: Trailing(ahead),
             keys: Trailing::decode(input)?.0,
+            filter: Trailing::decode(input)?.0,
             is_from_oldest: false,
             signed: SignedPositions::default(),
         };
@@ -193,6 +213,7 @@ impl Bookmark {
             && self.ahead.0.iter().all(|part| !part.shards.is_empty() && is_ascending(&part.shards))
             && is_ascending(&ahead)
             && difference(&ahead, &self.shards).is_empty()
+            && self.filter.keys().is_sorted()
     }
 
     /// The same place, for only some of the shards. Readers of the pieces skip and repeat nothing on any
@@ -226,7 +247,8 @@ impl Bookmark {
         let narrow =
             |part: &BookmarkPart| part.on(difference(&part.shards, &difference(&part.shards, &wanted)));
         let split = Self::from_parts(self.cluster, self.parts().iter().map(narrow))?;
-        Ok(Self { is_from_oldest: self.is_from_oldest, signed: self.signed.clone(), ..split })
+        let filter = self.filter.on(&wanted);
+        Ok(Self { filter, is_from_oldest: self.is_from_oldest, signed: self.signed.clone(), ..split })
     }
 
     /// One bookmark for all of the shards, each of which keeps its place. A reader of it gets, in the region's
@@ -248,6 +270,7 @@ impl Bookmark {
             signed.merge(bookmarks.iter().flat_map(|it| it.signed.iter()));
             Ok(Self {
                 keys: bookmarks.iter().map(|it| it.keys).fold(KeysDigest::default(), KeysDigest::plus),
+                filter: bookmarks.iter().flat_map(|it| it.filter.keys().iter().copied()).collect(),
                 is_from_oldest,
                 signed,
                 ..Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))?
@@ -291,7 +314,8 @@ impl Bookmark {
             part
         });
         if let Ok(combined) = Self::from_parts(self.cluster, shared.chain(alone)) {
-            *self = Self { keys: self.keys, signed: std::mem::take(&mut self.signed), ..combined };
+            let (filter, signed) = (std::mem::take(&mut self.filter), std::mem::take(&mut self.signed));
+            *self = Self { keys: self.keys, filter, signed, ..combined };
         }
     }
 
@@ -359,16 +383,21 @@ impl Bookmark {
                 .all(|(_, mine, theirs)| mine.place().covers(&theirs.place()))
     }
 
-    /// Whether it has all of `other`'s shards, or is for the same keys.
+    /// Whether it has all of `other`'s shards, or is for the same keys, and its filter is no narrower.
     pub fn has_shards_of(&self, other: &Self) -> bool {
         let has_topic = |(first, _): &(Shard, Shard)| {
             first
                 .topic()
                 .is_some_and(|id| difference(&[id.shard_range()], &self.shards) != [id.shard_range()])
         };
-        difference(&other.shards, &self.shards)
-            .iter()
-            .all(|it| self.keys.matches(other.keys) && has_topic(it))
+        let lacked = difference(&other.shards, &self.shards);
+        lacked.iter().all(|it| self.keys.matches(other.keys) && has_topic(it))
+            && self.filter.includes(&other.filter, &other.shards)
+    }
+
+    /// Whether its reader may have passed over other keys' entries. Release 0.7 recorded only that keys were named.
+    pub fn is_by_key(&self) -> bool {
+        self.keys != KeysDigest::default() || !self.filter.keys().is_empty()
     }
 
     /// All that its readers were given.

@@ -11,12 +11,14 @@
 //! whatever it named. So to have none means something only in a chunk that [records keys](crate::ShardChunk::records_keys).
 //! See journal/811 and bug-4640.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    ChunkEntry, ChunksBuilder, EntryData, HAS_TIMESTAMP, Malformed, Page, SECOND_FORM, Shard, Stamp, TopicId,
-    Wire, checksum, chunks, put_varint, take_number, take_slice, take_varint,
+    ChunkEntry, ChunksBuilder, EntryData, HAS_TIMESTAMP, Malformed, Page, SECOND_FORM, Shard, Stamp, Tag,
+    TopicId, Wire, checksum, chunks, put_varint, take_number, take_slice, take_varint,
 };
 
 const MARK: [u8; 2] = [0x80, 0];
@@ -54,6 +56,15 @@ impl KeyName {
     /// The first five bytes of a long key's name, which cost far less than the rest.
     fn prefix_of_long(key: &[u8]) -> u64 {
         u64::from(checksum(key)) << 8 | u64::from(HASHED)
+    }
+
+    /// That of [the tag](Tag::hash_of) with the same name.
+    pub fn tag_hash(self) -> u64 {
+        let bytes = [self.0, self.1, self.2].map(u64::to_le_bytes);
+        match bytes.as_flattened() {
+            [HASHED, _, _, _, _, digest @ ..] => u64::from_le_bytes(digest.as_chunks().0[0]),
+            bytes => Tag::hash_of(&bytes[1..Self::encoded_len(bytes[0])]),
+        }
     }
 
     fn from_array(bytes: [u8; NAME_BYTES]) -> Self {
@@ -128,6 +139,15 @@ fn decode_named_keys(list: &[u8]) -> impl Iterator<Item = (TopicId, KeyName)> {
     })
 }
 
+/// The keys that an entry of this topic named there: those of its list, or else its own.
+pub fn keys_of(payload: &[u8], topic: TopicId) -> impl Iterator<Item = KeyName> {
+    let (list, rest) = split_named_keys(payload);
+    let list = (!list.is_empty() && list != UNRECORDED).then_some(list);
+    let own = own_key(rest).filter(|_| list.is_none()).map(KeyName::of);
+    let listed = list.into_iter().flat_map(decode_named_keys);
+    listed.filter_map(move |(named_in, key)| (named_in == topic).then_some(key)).chain(own)
+}
+
 /// The key in a usual payload, whose metadata has either form.
 fn own_key(mut payload: &[u8]) -> Option<&[u8]> {
     let length = take_number(&mut payload).ok()?;
@@ -145,6 +165,48 @@ fn own_key(mut payload: &[u8]) -> Option<&[u8]> {
 /// The keys whose entries a reader wants, ascending. With none, it wants every entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct KeyFilter(Vec<(KeyName, TopicId)>);
+
+/// A [`KeyFilter`] as a bookmark records it: hashes of its keys, ascending. Of a topic that is listed, the bookmark's reader
+/// has had only those keys' entries. Of any other, it has had all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct FilterDigest(Vec<(TopicId, u64)>);
+
+impl FilterDigest {
+    pub fn of(filter: &KeyFilter) -> Self {
+        filter.0.iter().map(|(name, topic)| (*topic, name.tag_hash())).collect()
+    }
+
+    pub fn keys(&self) -> &[(TopicId, u64)] {
+        &self.0
+    }
+
+    /// Whether it lets through all that `other` does of these shards.
+    pub fn includes(&self, other: &Self, shards: &[(Shard, Shard)]) -> bool {
+        let topics = self.0.chunk_by(|one, next| one.0 == next.0);
+        topics.filter(|keys| has_any_of(shards, keys[0].0)).all(|keys| {
+            let (topic, _) = keys[0];
+            let from_topic = &other.0[other.0.partition_point(|it| it.0 < topic)..];
+            let wanted = &from_topic[..from_topic.partition_point(|it| it.0 == topic)];
+            !wanted.is_empty() && wanted.iter().all(|key| keys.binary_search(key).is_ok())
+        })
+    }
+
+    /// The part that concerns these shards.
+    pub fn on(&self, shards: &[(Shard, Shard)]) -> Self {
+        Self(self.0.iter().copied().filter(|(topic, _)| has_any_of(shards, *topic)).collect())
+    }
+}
+
+impl FromIterator<(TopicId, u64)> for FilterDigest {
+    fn from_iter<I: IntoIterator<Item = (TopicId, u64)>>(keys: I) -> Self {
+        Self(Vec::from_iter(BTreeSet::from_iter(keys)))
+    }
+}
+
+fn has_any_of(ranges: &[(Shard, Shard)], topic: TopicId) -> bool {
+    let (first, last) = topic.shard_range();
+    ranges.get(ranges.partition_point(|range| range.1 < first)).is_some_and(|range| range.0 <= last)
+}
 
 /// Whether an entry named one of a filter's keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -276,6 +338,14 @@ mod tests {
         assert_eq!(list, b"\x80\0\x0c\x08\x03bob\0\x03ann\x0a\0");
         let long = encode_named_keys(vec![(TOPIC, KeyName::of(&[0; 32]))]);
         assert_eq!(long[2..13], [25, 8, 0xff, 0xaa, 0x36, 0x91, 0x8a, 0x66, 0x68, 0x7a, 0xad]);
+    }
+
+    #[test]
+    fn a_key_hashes_as_the_tag_of_the_same_name() {
+        for length in 0..40 {
+            let key = Vec::from_iter(1..=length);
+            assert_eq!(KeyName::of(&key).tag_hash(), Tag::hash_of(&key), "{length}");
+        }
     }
 
     #[test]

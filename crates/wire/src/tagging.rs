@@ -4,6 +4,7 @@
 //! If an entry with the guard `(shard, tag, since)` gets the stamp `f`, then no other entry of the same
 //! origin with that tag on that shard has a stamp between `since` and `f`.
 
+use ring::digest::{SHA256, digest};
 use smallvec::SmallVec;
 
 use crate::{Lane, Layout, Refusal, Shard, Stamp, Wire};
@@ -22,6 +23,11 @@ pub struct Tag {
 impl Tag {
     /// A guard with this hash is stale unless its `since` is past where the lane's clock was [`GUARD_LEASE`] ago.
     pub const LEASE: u64 = u64::from_be_bytes(*b"\0\0\0lease");
+
+    /// The first 64 bits of the name's SHA-256.
+    pub fn hash_of(name: &[u8]) -> u64 {
+        u64::from_le_bytes(digest(&SHA256, name).as_ref().as_chunks().0[0])
+    }
 }
 
 /// An append mostly has one or two in a lane, and every replica decodes them, so those take no allocation.
@@ -77,7 +83,12 @@ impl Tagging {
         size_of_val(&self.tags[..]) + size_of_val(&self.guards[..])
     }
 
+    /// The tags, and then the guarded ones.
+    pub fn names(&self) -> impl Iterator<Item = Tag> {
+        self.tags.iter().copied().chain(self.guards.iter().map(|guard| guard.tag))
+    }
+
     fn shards(&self) -> impl Iterator<Item = Shard> {
-        self.tags.iter().chain(self.guards.iter().map(|guard| &guard.tag)).map(|tag| tag.shard)
+        self.names().map(|tag| tag.shard)
     }
 }

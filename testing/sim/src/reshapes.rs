@@ -201,7 +201,7 @@ impl Program {
             while let Some(Ok(entry)) = reader.next().await {
                 next.number += KEYS * u32::from(Note::of(&entry).program == self.id);
             }
-            start = Start::Bookmark(reader.bookmark());
+            start = Start::Bookmark(without_filter(reader.bookmark()));
             let conditions = Conditions::new().tag(next.key()).unless_changed(&reader.bookmark());
             self.rest(10).await;
             if session.append_if([&self.topic], next.entry(), &conditions).await.is_ok() {
@@ -438,4 +438,9 @@ impl Reshapes {
         self.world.finish();
         all.len() as u64
     }
+}
+
+/// As release 0.7 made it. A program that wants only one key can then take turns to read it with a filter and without.
+fn without_filter(bookmark: sennit::Bookmark) -> sennit::Bookmark {
+    sennit::Bookmark { filter: Default::default(), ..bookmark }
 }

@@ -20,7 +20,7 @@ impl Framed {
     pub fn fits_in(bookmark: &Bookmark, places: usize) -> bool {
         let parts = &bookmark.ahead.0;
         let ranges = bookmark.shards.len() + parts.iter().map(|part| part.shards.len()).sum::<usize>();
-        parts.len() <= places && ranges <= 4 * places
+        parts.len() <= places && ranges + bookmark.filter.keys().len() <= 4 * places
     }
 }
 

@@ -20,7 +20,7 @@ const MAX_SHARDS_TO_FIND: usize = 1 << 20;
 /// Everything is checked before any lane is told, so a mistake changes nothing.
 pub struct TrimShards {
     session: SessionState,
-    /// None if the caller named a key, whose trim would take other keys' entries too.
+    /// None if the caller or the bookmark named a key, whose trim would take other keys' entries too.
     shards: Option<Vec<Shard>>,
     before: Bookmark,
     /// The shards of each of this region's lanes, with their places. Empty until the first poll.
@@ -49,7 +49,7 @@ enum TrimStage {
 
 impl TrimShards {
     pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, before: Bookmark) -> Self {
-        let shards = ShardSet::all_known_shards(shards);
+        let shards = ShardSet::all_known_shards(shards).filter(|_| !before.is_by_key());
         let stage = TrimStage::Following(Box::new(Follow::bookmark(session, &before)));
         Self {
             session: session.clone(),
@@ -299,6 +299,9 @@ impl Operation for FindTrimmed {
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
-        Err(ReadError::Unavailable(self.find.awaited().unwrap_or(ctx.view.layout.epoch_lane())))
+        let awaited = self.find.calls.iter().find(|(_, call)| call.is_some());
+        Err(ReadError::Unavailable(
+            awaited.map_or(ctx.view.layout.epoch_lane(), |((stream, _), _)| stream.lane),
+        ))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit::{GroupMove, GroupOptions, NewEntry, ShardSet, Start, Topic, Until};
 use sennit_wire::Origin;
 
-use super::{Note, Program, Reshapes};
+use super::{Note, Program, Reshapes, without_filter};
 use crate::rng::RngExt;
 use crate::turns::cancel_after;
 use crate::{Output, Process};
@@ -118,7 +118,7 @@ impl Program {
                     reader.resume(self.random.pick(&[Until::End, Until::Forever]));
                 }
             }
-            start = reader.bookmark().to_string().parse().expect("it is a bookmark");
+            start = without_filter(reader.bookmark()).to_string().parse().expect("it is a bookmark");
         }
     }
 

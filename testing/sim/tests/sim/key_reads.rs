@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    Client, Conditions, Entry, GroupOptions, NewEntry, ReadError, Reader, ShardSet, Start, Topic, Until,
+    Bookmark, Client, Conditions, Entry, GroupOptions, NewEntry, ReadError, Reader, ShardSet, SnapshotError,
+    Start, Topic, TrimError, Until,
 };
 use sennit_sim::{Shape, World};
 use sennit_wire::{Lane, Origin, ReadAnswer, Response};
@@ -185,8 +186,8 @@ fn other_keys_entries_stay_on_the_nodes_and_in_the_bucket_but_the_bookmark_passe
     });
     assert!(sent.get() < 1200 * 3000 / 100, "{} bytes were sent", sent.get());
     run(&mut world, &process, async move |client| {
-        let rest = client.session().read([&topic], Start::Bookmark(bookmark.clone()), Until::End).await;
-        assert_eq!(drain(rest.unwrap()).await, Ok(Vec::new()));
+        let mut end = client.session().read([&topic], Start::Last(1), Until::End).await.unwrap();
+        assert!(end.next().await.unwrap().unwrap().stamp <= bookmark.lowest_place()[EAST]);
         let unchanged = Conditions::new().tag("ann").unless_changed(&bookmark);
         client.session().append_if([topic.key("ann")], "2", &unchanged).await.unwrap();
     });
@@ -273,5 +274,42 @@ fn an_older_transfer_stops_a_read_by_key_and_its_repeat_is_still_recognized() {
         assert_eq!(session.latest(keys[0]).await.unwrap().unwrap().stamp, later);
         let whole = read_only(&client, &ledger, "ann", Start::Beginning).await;
         assert_eq!(whole, Err(ReadError::UnrecordedKeys(stamp)));
+    });
+}
+
+/// BUG-5209 and BUG-5006.
+#[test]
+fn a_filtered_bookmark_serves_its_keys_or_fewer_and_nothing_that_would_pass_the_others() {
+    let mut world = World::healthy(Shape { trims_shards: true, ..Shape::of(&[3], 1, 1) });
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async |client| {
+        let (topic, session) = (client.create_topic("ledger", 1).await.unwrap(), client.session());
+        for key in ["cy", "ann", "bob"] {
+            session.append(topic.key(key), "1").await.unwrap();
+        }
+        let both = ["ann", "bob"].map(|it| topic.key(it));
+        let reader = session.read_only(both, Start::End, Until::End).await.unwrap();
+        let place: Bookmark = reader.bookmark().to_string().parse().unwrap();
+        let later = session.append(topic.key("ann"), "2").await.unwrap();
+        for place in [place.split(topic.shard(0)).unwrap(), Bookmark::join([&place]).unwrap(), place.clone()]
+        {
+            let start = || Start::Bookmark(place.clone());
+            assert_eq!(stamps(&read_only(&client, &topic, "ann", start()).await.unwrap()), [later]);
+            assert_eq!(read_only(&client, &topic, "cy", start()).await, Err(ReadError::OtherKeys));
+            for set in [ShardSet::from(&topic), topic.key("ann").into(), topic.shard(0).unwrap().into()] {
+                assert_eq!(session.read([set], start(), Until::End).await.err(), Some(ReadError::OtherKeys));
+            }
+            assert_eq!(session.offset_of_bookmark([&topic], &place).await, Err(ReadError::OtherKeys));
+            assert_eq!(session.trim([&topic], &place).await, Err(TrimError::ByKey));
+            assert_eq!(session.erase([&topic], &place).await, Err(TrimError::ByKey));
+        }
+        session.save_snapshot("some", &place, "state").await.unwrap();
+        assert_eq!(session.trim_behind_snapshot("some", [&topic]).await, Err(TrimError::ByKey.into()));
+        let whole = session.read([&topic], Start::End, Until::End).await.unwrap().bookmark();
+        let narrowed = session.read_only(both, Start::Bookmark(whole.clone()), Until::End).await.unwrap();
+        session.save_snapshot("all", &whole, "state").await.unwrap();
+        let saved = session.save_snapshot("all", &narrowed.bookmark(), "less").await;
+        assert_eq!(saved, Err(SnapshotError::OtherShards));
+        assert_eq!(read_only(&client, &topic, "cy", Start::Beginning).await.unwrap().len(), 1);
     });
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, KeyFilter, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges,
-    Selection, Shard, ShardSet, Splits, Stamp, difference, has_shard, shard_ranges, union,
+    Bookmark, BookmarkPart, FilterDigest, KeyFilter, KeysDigest, Lane, Layout, PerOrigin, PlacedKey, Raise,
+    Ranges, Selection, Shard, ShardSet, Splits, Stamp, difference, has_shard, shard_ranges, union,
 };
 
 use crate::ReadError;
@@ -138,6 +138,9 @@ impl Scope {
         let (keys, others): (Vec<ShardSet>, Vec<_>) =
             self.0.iter().partition(|set| matches!(set, ShardSet::Key(_)));
         let (ranges, keys_topics) = (self.ranges(), union(keys.iter().map(|key| key.range())));
+        if !bookmark.filter.includes(&FilterDigest::of(&self.1), &ranges) {
+            return Err(ReadError::OtherKeys);
+        }
         let has_same_keys = bookmark.keys.matches(KeysDigest::of(&self.0));
         let mut known: Vec<_> = others.iter().flat_map(|set| set.known_shards()).collect();
         known.retain(|shard| !has_shard(&keys_topics, *shard));

@@ -174,7 +174,9 @@ impl Session {
         loop {
             let Some(mut series) = Series::find(self, name).await? else { return Ok(None) };
             let Some(newest) = series.newest().map(|it| Snapshot::new(name, it)) else { return Ok(None) };
-            if newest.bookmark.split(&shards).is_err() {
+            if newest.bookmark.is_by_key() {
+                return Err(TrimError::ByKey.into());
+            } else if newest.bookmark.split(&shards).is_err() {
                 return Err(TrimError::OtherShards.into());
             }
             series.check_may_trim()?;
@@ -305,7 +307,7 @@ impl Series {
 
     async fn trim_chunks(&self, origin: Origin, first_kept: Stamp) -> Result<(), SnapshotError> {
         let (shard, place) = self.before(origin, first_kept);
-        Ok(self.session.commit_trim([shard], &place).await?)
+        Ok(self.session.trim([shard], &place).await?)
     }
 
     /// By S1, this takes the superseded snapshots, and the unfinished ones that were begun before the last.
