@@ -27,13 +27,14 @@ type Record struct {
 	Data      []byte
 	Headers   []Header
 
-	// TagKeys tags the entry with each of its keys. Guards see only entries that have tags, so set it on every entry of a ledger.
+	// TagKeys tags the entry with each of its keys. With UnlessChanged, that guards them all.
 	TagKeys bool
-	// Tags name anything else that the entry changes.
+	// Tags name what the entry changes. On a topic of several shards, each must be one of its Keys.
 	Tags []string
-	// Guards name what the entry depends on, but does not change.
+	// Guards name what the entry depends on, but does not change. The same rule holds for them.
 	Guards []string
-	// UnlessChanged refuses the entry if this region has appended another with one of its tags or guards since the bookmark.
+	// UnlessChanged refuses the entry if this region has appended another since the bookmark that has one of its tags or
+	// guards as a key or a tag.
 	UnlessChanged *Bookmark
 }
 

@@ -64,12 +64,19 @@ def test_a_failed_guard_refuses_only_its_own_entry(client, topic):
     assert sorted(texts(client.read(topic)[0])) == ["again", "deposit", "good", "plain"]
 
 
-def test_a_guard_sees_a_named_tag(client, topic):
+@pytest.mark.parametrize(("shards", "keys"), [(1, ["job"]), (4, ["job", "owner"])])
+def test_a_guard_sees_a_named_tag(client, new_topic, shards, keys):
+    topic = new_topic(shards)
     _, before = client.read(topic)
-    client.stamps(record(topic, "work", "job", guards=["owner"], unlessChanged=before))
-    [claim] = client.stamps(record(topic, "claim", "job", tags=["owner"]))
-    [fenced] = client.append(record(topic, "work", "job", guards=["owner"], unlessChanged=before))
+    client.stamps(record(topic, "work", *keys, guards=["owner"], unlessChanged=before))
+    [claim] = client.stamps(record(topic, "claim", *keys, tags=["owner"]))
+    [fenced] = client.append(record(topic, "work", *keys, guards=["owner"], unlessChanged=before))
     assert fenced["conflict"] == claim
+
+
+def test_a_tag_that_is_no_key_is_refused_on_several_shards(client, topic):
+    [outcome] = client.append(record(topic, "sale", "ann", tags=["seat"]))
+    assert (outcome["outcome"], outcome["error"]) == ("refused", "bad_request")
 
 
 @pytest.mark.parametrize("conditions", [{"tagKeys": True, "unlessChanged": ""}, {"guards": ["owner"]}])

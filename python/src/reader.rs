@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -112,7 +113,11 @@ impl State {
             *waiting = polled.is_pending().then(|| context.waker().clone());
             ready!(polled);
             self.before = reader.bookmark();
-            self.handout = Handout::new(reader.take_output(if batch { usize::MAX } else { 1 }), client)?;
+            let outcome = match batch {
+                true => reader.next_batch().now_or_never(),
+                false => reader.next().now_or_never().map(|next| Some(next?.map(|entry| vec![entry]))),
+            };
+            self.handout = Handout::new(outcome.expect("the reader has output"), client)?;
         }
         Poll::Ready(self.handout.give(if batch { usize::MAX } else { 1 }).map_err(error::from_read))
     }

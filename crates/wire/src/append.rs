@@ -271,7 +271,9 @@ pub enum Refusal {
     #[error("the guard is older than the lane's memory of tags; read on past entry {0}, and check again")]
     #[wire(tag = 13)]
     StaleGuard(Stamp),
-    #[error("an append may have 256 tags and 256 guards, and a name counts once for each of its shards")]
+    #[error(
+        "an append may have 256 tags and 256 guards, and a name counts once for each of its shards; on a guarded shard, it may name 256 keys"
+    )]
     #[wire(tag = 14)]
     TooManyTags,
     #[error("there is a tag or a guard on shard {0}, which the entry is not appended to")]

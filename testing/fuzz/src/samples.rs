@@ -94,7 +94,6 @@ impl Samples {
                 id: 1,
                 stream: sennit_wire::Stream { lane, origin: sennit_wire::Origin(0) },
                 selection: sennit_wire::Selection::All,
-                only_trims: false,
             },
         );
         self.value("context", &user.session.context());

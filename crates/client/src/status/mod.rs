@@ -2,7 +2,6 @@
 
 mod display;
 mod erasure;
-mod former_buckets;
 mod growth;
 mod holdup;
 mod lag;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use sennit_wire::{
-    Decoder, Encoder, Generation, Lane, Malformed, Refusal, Schema, Shards, Stamp, Tagging, Wire,
+    Decoder, Encoder, Generation, Lane, Malformed, Refusal, Schema, Shard, Shards, Stamp, Tagging, Wire,
 };
 use smallvec::SmallVec;
 
@@ -36,6 +36,20 @@ pub struct Proposal {
     pub shards: Shards,
     /// The tags and guards on those shards.
     pub tagging: Option<Tagging>,
+    pub keys: KeyTags,
+}
+
+/// Whether the keys of an atomic entry are among its tags (A9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub enum KeyTags {
+    /// It has no keys but those that its writer tagged or guarded.
+    #[wire(tag = 0)]
+    Complete,
+    #[wire(tag = 1)]
+    Omitted,
+    /// Its coordinator has added them, so its tags are no sign that their shards are guarded.
+    #[wire(tag = 2)]
+    Added,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -88,6 +102,9 @@ pub enum ToCoordinator {
     /// As `Finished`, from a lane that has no such reservation, and may have lost it or the entry in an overrule.
     #[wire(tag = 6)]
     FinishedInDoubt { attempt: Attempt },
+    /// In place of a reservation, from a lane that counts keys as tags on this shard.
+    #[wire(tag = 7)]
+    KeysNeeded { attempt: Attempt, shard: Shard },
 }
 
 /// Messages for one lane, encoded as they were made. A message is ten times as large in memory, and thousands

@@ -23,7 +23,7 @@ use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, RegionUuid, Sch
 pub use self::archive::ArchiveMessage;
 pub(crate) use self::archive::{BackupPoint, Sighting, UploadProgress, UploadRequest};
 pub(crate) use self::atomic::AtomicEncoder;
-pub use self::atomic::{AtomicMessage, AtomicMessages, Proposal, ToCoordinator, ToParticipant};
+pub use self::atomic::{AtomicMessage, AtomicMessages, KeyTags, Proposal, ToCoordinator, ToParticipant};
 pub use self::controller::ControlMessage;
 pub(crate) use self::controller::{
     BucketAccess, Heartbeat, LinkBacklog, NodeHealth, PrefetchStatus, Probe, Promise, RaftEntry, RaftMessage,

@@ -334,6 +334,11 @@ impl ShardCounts {
         shard.is_control(|topic| self.of(topic).0 & ShardCount::GROUP_LOG != 0)
     }
 
+    /// Whether its entries can have an application's keys.
+    pub fn has_keys(&self, shard: Shard) -> bool {
+        shard.topic().is_some() && !self.is_control(shard)
+    }
+
     pub fn is_deleted(&self, shard: Shard) -> bool {
         shard.topic().is_some_and(|topic| self.of(topic).deleted_shards() > 0)
     }

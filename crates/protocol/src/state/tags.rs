@@ -62,6 +62,11 @@ impl TagLog {
         self.reserved.get(&(coordinator, attempt))
     }
 
+    /// The guards that open reservations hold.
+    pub fn held_guards(&self) -> impl Iterator<Item = &Guard> {
+        self.reserved.values().flat_map(|tagging| &tagging.guards)
+    }
+
     /// The first recent tags beyond one, of some shards, each with its newest stamp.
     pub fn newest_after(
         &self,
@@ -208,10 +213,21 @@ struct Holders {
 
 impl TagLocks {
     pub fn blocks(&self, tagging: &Tagging) -> bool {
-        let holders = |tag| self.0.get(tag).copied().unwrap_or_default();
-        let rule_1 = tagging.guards.iter().any(|guard| holders(&guard.tag).writers > 0);
-        let rule_2 = tagging.tags.iter().any(|tag| holders(tag).guards > 0);
+        let rule_1 = tagging.guards.iter().any(|guard| self.holders(guard.tag).writers > 0);
+        let rule_2 = tagging.tags.iter().any(|tag| self.is_guarded(*tag));
         rule_1 || rule_2
+    }
+
+    pub fn is_guarded(&self, tag: Tag) -> bool {
+        self.holders(tag).guards > 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn holders(&self, tag: Tag) -> Holders {
+        self.0.get(&tag).copied().unwrap_or_default()
     }
 
     pub fn add(&mut self, tagging: &Tagging) {

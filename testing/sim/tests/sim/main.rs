@@ -32,6 +32,7 @@ mod group_steering;
 mod group_topics;
 mod groups;
 mod growth;
+mod guarded_keys;
 mod guards;
 mod handover;
 mod histories;

@@ -8,7 +8,7 @@ use sennit_wire::{
     Tag, Tagging, Tags, TopicId, has_shard,
 };
 
-use super::{Destination, key};
+use super::Destination;
 use crate::BadConditions;
 use crate::machine::known_topics::KnownTopics;
 use crate::machine::view::View;
@@ -43,11 +43,11 @@ use crate::rich_entry::Decoded;
 /// # }
 /// ```
 ///
-/// Guards see only entries that carry the tag, so every writer of the account must tag its entries. They
-/// do not see other regions' entries, or a split would block them.
+/// On a topic, an entry's keys count as its tags, except those that it only [guards](Self::guard). On numbered shards, every
+/// writer of the account must tag its entries. Guards do not see other regions' entries, or a split would block them.
 ///
-/// On a topic, name each tag after a key that the entry is appended by. Once the topic has been
-/// [raised](crate::Client::resize_topic), other tags are refused.
+/// On a topic of several shards, name each tag and guard after a key that the entry is appended by. Any other is
+/// [refused](BadConditions::TagNotAKey), unless you choose its shard and the topic was never [raised](crate::Client::resize_topic).
 #[derive(Clone, Debug, Default)]
 pub struct Conditions {
     /// A name without a shard is on all of the entry's.
@@ -84,7 +84,7 @@ struct NameHashes {
 
 fn hash(name: impl AsRef<[u8]>) -> TagName {
     let name = Some(name.as_ref()).filter(|name| !name.is_empty())?;
-    Some(NameHashes { tag: key::hash(name).0, as_key: KeyHashes::of(name) })
+    Some(NameHashes { tag: Tag::hash_of(name), as_key: KeyHashes::of(name) })
 }
 
 impl Conditions {
@@ -297,6 +297,27 @@ impl Conditions {
             if !self.tags.is_empty() || self.guards_by_key(topic.id(), Chooser::Key) {
                 self.check_counts(topic, shards, to.hash.map_or(Chooser::Caller(key), |_| Chooser::Key))?;
                 self.check_names_meet(topic, shards)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a name that is on all of the entry's shards, if other keys than that name chose those of some topic. Another entry
+    /// with the name would then meet this one only by chance.
+    pub(super) fn check_names_are_keys(
+        &self,
+        topics: &KnownTopics,
+        to: &[Destination],
+    ) -> Result<(), BadConditions> {
+        let names = self.names().filter(|(shard, _)| shard.is_none()).filter_map(|(_, name)| *name);
+        for name in names {
+            let known = to.iter().filter_map(|it| topics.get(&it.shard.topic()?));
+            for topic in known.filter(|topic| topic.shard_count() > 1) {
+                let hash = name.as_key.by(topic.key_hash());
+                let mut on_topic = to.iter().filter(|it| it.shard.topic() == Some(topic.id()));
+                if on_topic.all(|it| it.hash.is_some_and(|chosen_by| chosen_by != hash)) {
+                    return Err(BadConditions::TagNotAKey(topic.first_shard_of(name.as_key)));
+                }
             }
         }
         Ok(())

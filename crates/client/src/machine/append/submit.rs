@@ -429,6 +429,7 @@ impl ClientCore {
         let conditions = conditions.with_keys_placed(&self.view);
         let resolved = conditions
             .check_raised(&self.view.topics, to, shards, data)
+            .and_then(|()| conditions.check_names_are_keys(&self.view.topics, to))
             .and_then(|()| conditions.resolve(self.view.cluster.id, self.view.origin, shards));
         let tagging = resolved.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
         tagging.check(shards)?;

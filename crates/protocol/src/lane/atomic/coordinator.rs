@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use sennit_wire::{
-    Anchor, AppendId, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Tags, Time,
+    Anchor, AppendId, Body, CommitHeader, Lane, Layout, MAX_TAGS, Receipt, Refusal, Shard, Shards, Stamp,
+    Tagging, Tags, Time, keys_of,
 };
 use smallvec::SmallVec;
 
 use super::guards::{Locking, TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
 use crate::context::NodeContext;
-use crate::lane::log::{PendingAppend, RecordBuilder, ReplyTo};
-use crate::messages::{AtomicMessage, ConnectionId, Proposal, ToCoordinator, ToParticipant};
+use crate::lane::log::{PendingAppend, RecordBuilder, ReplyTo, untagged_keys};
+use crate::messages::{AtomicMessage, ConnectionId, KeyTags, Proposal, ToCoordinator, ToParticipant};
 use crate::state::{AtomicEntry, Attempt, Decision, DedupStatus, LoggedAt};
 use crate::timeouts::{ATTEMPT_TIMEOUT, CLIENT_SILENCE_TIMEOUT, SLOW_ATTEMPT_TIMEOUT};
 
@@ -41,6 +42,8 @@ pub(crate) struct Coordinator {
     heard: FxHashMap<Lane, Time>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
     suspects: BTreeMap<Lane, Backoff>,
+    /// The shards for which other lanes have asked for keys. Later attempts bring theirs unasked.
+    watched_elsewhere: FxHashSet<Shard>,
 }
 
 #[derive(Debug)]
@@ -51,6 +54,9 @@ struct Undecided {
     /// Each participant in ascending order, and its reservation once that is known.
     reservations: SmallVec<[(Lane, Option<Stamp>); 2]>,
     locking: Locking,
+    keys: KeyTags,
+    /// Stands for the append's own once its keys are added.
+    with_keys: Option<Box<Tagging>>,
     backoff: Backoff,
 }
 
@@ -180,25 +186,32 @@ impl Coordinator {
             reached!("a retry found its append under way");
             return;
         }
-        let (shards, data) = parts(&pending);
         assert!(self.has_room(), "B2: a coordinator took more attempts than it has room for");
-        let layout = builder.layout();
-        // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
-        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(layout));
-        let here = builder.stream.lane;
-        let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
-        let lanes = shards.iter().map(|shard| layout.lane_of(*shard));
-        let mut reservations: SmallVec<_> =
-            lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
-        reservations.sort_unstable();
-        reservations.dedup();
-        // One lane is in order by itself, and may as well wait.
-        let to_lock = reservations.iter().filter(|(lane, _)| tagged().any(|it| it == *lane)).take(2).count();
-        let locking = if to_lock > 1 { Locking::AtOnce } else { Locking::InOrder };
-        self.bytes += data.len();
+        let (layout, here) = (builder.layout(), builder.stream.lane);
+        let named = pending.append.body.tagging().into_iter().flat_map(Tagging::names).map(|it| it.shard);
+        builder.watch_keys(ctx, named.filter(|shard| layout.lane_of(*shard) == here));
+        self.bytes += parts(&pending).1.len();
+        let undecided = Box::new(Undecided::new(ctx.now, builder, pending));
+        self.attempt(ctx, builder, outbox, queue, undecided);
+    }
+
+    /// Begins an attempt that has no reservations yet.
+    fn attempt(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        mut undecided: Box<Undecided>,
+    ) {
+        let is_watched = |shard| builder.guarded.watches(shard) || self.watched_elsewhere.contains(&shard);
+        if undecided.omits_keys_on(is_watched)
+            && let Err(refusal) = undecided.add_keys(builder)
+        {
+            return self.answer_refused(ctx, builder, &undecided.pending, refusal);
+        }
+        undecided.choose_participants(ctx.now, builder.stream.lane);
         let attempt = self.next_attempt(builder);
-        let undecided =
-            Box::new(Undecided { pending, layout, reservations, locking, backoff: Backoff::new(ctx.now) });
         if undecided.reservations.is_empty() {
             self.decide(ctx, builder, outbox, queue, attempt, undecided);
         } else {
@@ -280,6 +293,14 @@ impl Coordinator {
             }
             ToCoordinator::Alive => {}
             ToCoordinator::Busy { attempt } => self.fall_back(ctx, builder, outbox, attempt),
+            ToCoordinator::KeysNeeded { attempt, shard } => {
+                self.watched_elsewhere.insert(shard);
+                if let Some(undecided) = self.undecided.remove(&attempt) {
+                    reached!("a participant asked for an entry's keys");
+                    undecided.abort(outbox, attempt);
+                    self.attempt(ctx, builder, outbox, queue, undecided);
+                }
+            }
             ToCoordinator::DiskFull { attempt } => {
                 self.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull)
             }
@@ -304,7 +325,17 @@ impl Coordinator {
             reached!("an attempt met a full disk");
         }
         undecided.abort(outbox, attempt);
-        let pending = &undecided.pending;
+        self.answer_refused(ctx, builder, &undecided.pending, refusal);
+    }
+
+    /// Another attempt at the same append may have been decided meanwhile, and its outcome stands.
+    fn answer_refused(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        pending: &PendingAppend,
+        refusal: Refusal,
+    ) {
         self.release(pending);
         match pending.lookup(builder) {
             DedupStatus::Duplicate(receipt) => self.answer_retry(ctx, builder, pending, receipt),
@@ -371,7 +402,12 @@ impl Coordinator {
         assert_eq!(attempt.generation, builder.generation, "A1: the generation that decides an attempt");
         assert_eq!(undecided.silent().next(), None, "A2: {attempt:?} lacks a reservation");
         let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
-        let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
+        // A watch has begun here since the attempt did.
+        if undecided.omits_keys_on(|shard| builder.guarded.watches(shard)) {
+            undecided.abort(outbox, attempt);
+            return self.attempt(ctx, builder, outbox, queue, undecided);
+        }
+        let tagging = undecided.tagging().filter(|_| !is_participant);
         let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(undecided.layout, here)) {
             None => (Ok(()), Tags::new()),
             Some(tagging) => match queue.judge(ctx.now, builder, &tagging) {
@@ -381,7 +417,14 @@ impl Coordinator {
                 }
                 Verdict::Refused(refusal) => (Err(refusal), Tags::new()),
                 Verdict::Blocked => {
-                    queue.push(Waiter { coordinator: here, attempt, tagging, shards: None, since: ctx.now });
+                    queue.push(Waiter {
+                        coordinator: here,
+                        attempt,
+                        tagging,
+                        shards: None,
+                        keys: undecided.keys,
+                        since: ctx.now,
+                    });
                     self.undecided.insert(attempt, undecided);
                     return;
                 }
@@ -570,6 +613,65 @@ impl Coordinator {
 }
 
 impl Undecided {
+    fn new(now: Time, builder: &RecordBuilder, pending: PendingAppend) -> Self {
+        let (shards, data) = parts(&pending);
+        let omits_keys = |shard: &Shard| match pending.append.body.tagging() {
+            Some(tagging) => untagged_keys(*shard, data, tagging).next().is_some(),
+            None => shard.topic().is_some_and(|topic| keys_of(data, topic).next().is_some()),
+        };
+        let has_omitted =
+            shards.iter().filter(|it| builder.state.shard_counts.has_keys(**it)).any(omits_keys);
+        Self {
+            pending,
+            layout: builder.layout(),
+            reservations: SmallVec::new(),
+            locking: Locking::InOrder,
+            keys: if has_omitted { KeyTags::Omitted } else { KeyTags::Complete },
+            with_keys: None,
+            backoff: Backoff::new(now),
+        }
+    }
+
+    fn tagging(&self) -> Option<&Tagging> {
+        self.with_keys.as_deref().or(self.pending.append.body.tagging())
+    }
+
+    fn omits_keys_on(&self, is_watched: impl Fn(Shard) -> bool) -> bool {
+        self.keys == KeyTags::Omitted && parts(&self.pending).0.iter().any(|shard| is_watched(*shard))
+    }
+
+    /// A9. A lane cannot tell which key chose which shard, so each is a tag on all of the entry's shards of its topic.
+    fn add_keys(&mut self, builder: &RecordBuilder) -> Result<(), Refusal> {
+        let ((shards, data), own) = (parts(&self.pending), self.tagging().cloned().unwrap_or_default());
+        let mut tagging = own.clone();
+        for shard in shards.iter().filter(|it| builder.state.shard_counts.has_keys(**it)) {
+            let before = tagging.tags.len();
+            tagging.tags.extend(untagged_keys(*shard, data, &own).take(MAX_TAGS + 1));
+            if tagging.tags.len() - before > MAX_TAGS {
+                return Err(Refusal::TooManyTags);
+            }
+        }
+        (self.keys, self.with_keys) = (KeyTags::Added, Some(Box::new(tagging)));
+        Ok(())
+    }
+
+    /// Chooses the lanes to ask for reservations, and how they are to lock.
+    fn choose_participants(&mut self, now: Time, here: Lane) {
+        let layout = self.layout;
+        let tagged = || self.tagging().into_iter().flat_map(|it| it.lanes(layout));
+        // With tags below another lane's, this one must lock its own in their turn, as a participant.
+        let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
+        let lanes = parts(&self.pending).0.iter().map(|shard| layout.lane_of(*shard));
+        let mut reservations: SmallVec<_> =
+            lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
+        reservations.sort_unstable();
+        reservations.dedup();
+        // One lane is in order by itself, and may as well wait.
+        let to_lock = reservations.iter().filter(|(lane, _)| tagged().any(|it| it == *lane)).take(2).count();
+        self.locking = if to_lock > 1 { Locking::AtOnce } else { Locking::InOrder };
+        (self.reservations, self.backoff) = (reservations, Backoff::new(now));
+    }
+
     fn is_overdue(&self, ctx: &NodeContext, heard: &FxHashMap<Lane, Time>) -> bool {
         let (now, timeout) = (ctx.now, ctx.setup.tuning.scaled(ATTEMPT_TIMEOUT));
         let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < timeout);
@@ -591,7 +693,7 @@ impl Undecided {
 
     /// Whether the lane is asked only in its turn.
     fn has_turn(&self, lane: Lane) -> bool {
-        let tagging = self.pending.append.body.tagging().filter(|_| self.locking == Locking::InOrder);
+        let tagging = self.tagging().filter(|_| self.locking == Locking::InOrder);
         tagging.is_some_and(|it| it.lanes(self.layout).any(|tagged| tagged == lane))
     }
 
@@ -616,11 +718,10 @@ impl Undecided {
     fn propose_to(&self, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
         let shards = parts(&self.pending).0.iter().copied();
         let shards = shards.filter(|shard| self.layout.lane_of(*shard) == lane).collect();
-        let tagging =
-            self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(self.layout, lane));
+        let tagging = self.tagging().and_then(|tagging| tagging.in_lane(self.layout, lane));
         let may_wait = tagging.is_some() && self.locking == Locking::InOrder;
         assert!(!may_wait || self.next_to_lock() == Some(lane), "A7: lane {lane} is out of turn");
-        let proposal = Proposal { attempt, shards, tagging };
+        let proposal = Proposal { attempt, shards, tagging, keys: self.keys };
         let step = match self.locking {
             Locking::AtOnce => ToParticipant::TryPropose(proposal),
             Locking::InOrder => ToParticipant::Propose(proposal),

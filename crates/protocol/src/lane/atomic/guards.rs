@@ -4,6 +4,8 @@
 //! 2. An open reservation guards a tag that the append writes: it waits, even if it has no guard.
 //! 3. The log has a guarded tag above its `since`, or may have had: it is refused.
 //!
+//! Keys count as tags (A9), so a batch obeys rule 2 too, and a reservation whose keys are unknown counts under rule 1.
+//!
 //! Appends wait in order of arrival, so that a stream of guards cannot starve the writer that would
 //! fence them. They cannot deadlock, because an attempt waits in a lane only if it holds no tag in a higher one (A7).
 //! See [`Locking`], and journal/93 and 715.
@@ -14,7 +16,8 @@ use std::fmt;
 use sennit_wire::{Lane, Refusal, Shards, Tagging, Time};
 
 use crate::context::NodeContext;
-use crate::lane::log::RecordBuilder;
+use crate::lane::log::{BatchKeys, RecordBuilder};
+use crate::messages::KeyTags;
 use crate::state::{Attempt, TagLocks};
 use crate::timeouts::TAG_WAIT_TIMEOUT;
 
@@ -42,6 +45,7 @@ pub(crate) struct Waiter {
     pub tagging: Tagging,
     /// The shards that it is to reserve. None if this lane is to decide it.
     pub shards: Option<Shards>,
+    pub keys: KeyTags,
     pub since: Time,
 }
 
@@ -52,15 +56,41 @@ pub(crate) struct TagQueue {
     attempts: BTreeSet<(Lane, Attempt)>,
     /// What the waiters want, which newcomers must respect as if it were held.
     wanted: TagLocks,
+    /// The same for the batches that wait.
+    wanted_by_batches: TagLocks,
     is_woken: bool,
 }
 
 impl TagQueue {
     pub fn judge(&self, now: Time, builder: &RecordBuilder, tagging: &Tagging) -> Verdict {
+        let is_blocked = || {
+            [builder.tag_locks(), &self.wanted, &self.wanted_by_batches].iter().any(|it| it.blocks(tagging))
+                || tagging.guards.iter().any(|guard| builder.awaits_unknown_keys(guard.tag.shard))
+        };
         match builder.check_guards(now, tagging) {
             Err(refusal) => Verdict::Refused(refusal),
-            Ok(()) if builder.tag_locks().blocks(tagging) || self.wanted.blocks(tagging) => Verdict::Blocked,
+            Ok(()) if is_blocked() => Verdict::Blocked,
             Ok(()) => Verdict::Clear,
+        }
+    }
+
+    /// Judges a batch by rule 2. If it must wait, new guards of its keys wait behind it.
+    pub fn judge_batch(&mut self, builder: &RecordBuilder, keys: &BatchKeys) -> Verdict {
+        let locks = builder.tag_locks();
+        if locks.is_empty() || !keys.iter().any(|(key, _)| locks.is_guarded(*key)) {
+            return Verdict::Clear;
+        }
+        reached!("a batch waited for a guard of its key");
+        self.wanted_by_batches
+            .add(&Tagging { tags: keys.iter().map(|(key, _)| *key).collect(), ..Tagging::default() });
+        Verdict::Blocked
+    }
+
+    /// To be called before the batches that wait are all judged again.
+    pub fn forget_batches(&mut self) {
+        if !self.wanted_by_batches.is_empty() {
+            self.wanted_by_batches = TagLocks::default();
+            self.wake();
         }
     }
 
@@ -86,7 +116,11 @@ impl TagQueue {
 
     /// Empties the queue if it was woken. The caller judges each waiter again, in this order.
     pub fn take_woken(&mut self, ctx: &NodeContext) -> Vec<Waiter> {
-        let mut waiters = if self.is_woken { std::mem::take(self).waiters } else { Vec::new() };
+        if !self.is_woken {
+            return Vec::new();
+        }
+        let Self { mut waiters, wanted_by_batches, .. } = std::mem::take(self);
+        self.wanted_by_batches = wanted_by_batches;
         waiters.retain(|waiter| ctx.now - waiter.since < ctx.setup.tuning.scaled(TAG_WAIT_TIMEOUT));
         waiters
     }

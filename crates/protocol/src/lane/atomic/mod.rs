@@ -33,7 +33,7 @@ use sennit_wire::{Lane, Time};
 
 pub(crate) use self::coordinator::Coordinator;
 pub use self::coordinator::MAX_UNDER_WAY;
-pub(crate) use self::guards::{Locking, TagQueue};
+pub(crate) use self::guards::{Locking, TagQueue, Verdict};
 pub(crate) use self::participant::Participant;
 use crate::context::NodeContext;
 use crate::lane::log::Log;

@@ -9,7 +9,7 @@ use super::guards::{Locking, TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
-use crate::messages::{AtomicMessage, Proposal, ToCoordinator, ToParticipant};
+use crate::messages::{AtomicMessage, KeyTags, Proposal, ToCoordinator, ToParticipant};
 use crate::state::{Attempt, Change, LoggedAt, Reservation, TagChange};
 
 #[derive(Debug)]
@@ -23,6 +23,17 @@ struct PendingReservation {
     reservation: Reservation,
     logged: LoggedAt,
     backoff: Backoff,
+}
+
+/// A9: a watched shard takes no reservation whose keys are not among its tags.
+fn ask_for_keys(
+    builder: &RecordBuilder,
+    attempt: Attempt,
+    shards: &Shards,
+    keys: KeyTags,
+) -> Option<ToCoordinator> {
+    let shard = *shards.iter().find(|it| keys == KeyTags::Omitted && builder.guarded.watches(**it))?;
+    Some(ToCoordinator::KeysNeeded { attempt, shard })
 }
 
 impl Participant {
@@ -55,7 +66,7 @@ impl Participant {
             // The coordinator will repeat it, and by then this lane will have asked for the epoch.
             ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > builder.clock.epoch() => return,
             ToParticipant::Commit { attempt, reservation, entry } => {
-                if self.close(builder, coordinator, attempt, reservation) {
+                if self.close(builder, queue, coordinator, attempt, reservation) {
                     let stamp = entry.stamp;
                     assert_eq!(stamp.lane(), coordinator, "A1: the lane that stamped {stamp}");
                     assert!(stamp > reservation, "A2: {stamp} is not above its reservation, {reservation}");
@@ -68,6 +79,10 @@ impl Participant {
                     );
                     let tags = Self::unlock(ctx, builder, queue, coordinator, attempt);
                     builder.write_tags(ctx, entry.stamp, tags);
+                    let shards = entry.shards.iter().copied();
+                    let unknown =
+                        shards.filter(|it| builder.guarded.predates_watch(*it, reservation)).collect();
+                    builder.guarded.note_unknown_keys(unknown, stamp);
                     ToCoordinator::Finished { attempt }
                 } else if builder.state.lost_copies.as_ref().is_some_and(|it| entry.stamp <= it.through) {
                     ToCoordinator::FinishedInDoubt { attempt }
@@ -83,7 +98,7 @@ impl Participant {
                     && overrule.is_none_or(|it| reservation <= it.through);
                 let doubted = self.open.get(&(coordinator, attempt)).filter(|_| is_in_doubt);
                 let doubted = doubted.map(|open| open.reservation.shards.to_vec());
-                if self.close(builder, coordinator, attempt, reservation) {
+                if self.close(builder, queue, coordinator, attempt, reservation) {
                     reached!("a head closed an aborted reservation");
                     Self::unlock(ctx, builder, queue, coordinator, attempt);
                     if let Some(shards) = doubted {
@@ -103,15 +118,22 @@ impl Participant {
         builder: &mut RecordBuilder,
         queue: &mut TagQueue,
         coordinator: Lane,
-        Proposal { attempt, shards, tagging }: Proposal,
+        Proposal { attempt, shards, tagging, keys }: Proposal,
         locking: Locking,
     ) {
+        if let Some(tagging) = &tagging {
+            let own_tags = tagging.tags.iter().filter(|_| keys != KeyTags::Added);
+            builder
+                .watch_keys(ctx, tagging.guards.iter().map(|it| &it.tag).chain(own_tags).map(|it| it.shard));
+        }
         let answer = match (self.open.get(&(coordinator, attempt)), tagging) {
             (Some(open), _) => ToCoordinator::Proposed { attempt, reservation: open.reservation.stamp },
-            (None, None) => self.reserve(ctx.now, builder, coordinator, attempt, shards),
+            (None, None) => ask_for_keys(builder, attempt, &shards, keys)
+                .unwrap_or_else(|| self.reserve(ctx.now, builder, coordinator, attempt, shards)),
             (None, Some(_)) if queue.contains(coordinator, attempt) => ToCoordinator::Alive,
             (None, Some(tagging)) => {
-                let waiter = Waiter { coordinator, attempt, tagging, shards: Some(shards), since: ctx.now };
+                let waiter =
+                    Waiter { coordinator, attempt, tagging, shards: Some(shards), keys, since: ctx.now };
                 return self.reserve_tagged(ctx, builder, queue, waiter, locking);
             }
         };
@@ -147,7 +169,11 @@ impl Participant {
         waiter: Waiter,
         locking: Locking,
     ) {
-        let Waiter { coordinator, attempt, .. } = waiter;
+        let Waiter { coordinator, attempt, keys, .. } = waiter;
+        if let Some(request) = waiter.shards.as_ref().and_then(|it| ask_for_keys(builder, attempt, it, keys))
+        {
+            return builder.send_on_commit(coordinator, &AtomicMessage::ToCoordinator(request));
+        }
         let answer = match queue.judge(ctx.now, builder, &waiter.tagging) {
             Verdict::Blocked if locking == Locking::AtOnce => ToCoordinator::Busy { attempt },
             Verdict::Blocked => return queue.push(waiter),
@@ -186,6 +212,7 @@ impl Participant {
     fn close(
         &mut self,
         builder: &mut RecordBuilder,
+        queue: &mut TagQueue,
         coordinator: Lane,
         attempt: Attempt,
         reservation: Stamp,
@@ -199,6 +226,9 @@ impl Participant {
                     "A3: the lane that reserved {reservation}"
                 );
                 builder.agreements.close_reservation(coordinator, attempt, &open.reservation, open.logged);
+                if open.reservation.shards.iter().any(|it| builder.guarded.predates_watch(*it, reservation)) {
+                    queue.wake();
+                }
                 true
             }
             _ => false,

@@ -12,7 +12,8 @@ use sennit_wire::{
 use super::Head;
 use crate::context::NodeContext;
 use crate::diagnostics::QueueSize;
-use crate::lane::log::{OnCommit, PendingAppend};
+use crate::lane::atomic::Verdict;
+use crate::lane::log::{BatchKeys, OnCommit, PendingAppend};
 use crate::messages::{ConnectionId, Room};
 use crate::state::{Assurances, Change, DedupStatus};
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
@@ -57,6 +58,9 @@ impl Head {
     pub(super) fn retry_waiting(&mut self, ctx: &mut NodeContext) {
         while let Some(QueuedAppend { pending, is_stamp_unknown }) = self.wait_queue.take_overdue(ctx.now) {
             self.drop_overdue(ctx, &pending, is_stamp_unknown);
+        }
+        if self.wait_queue.woken[BlockedOn::Clock as usize] {
+            self.tag_queue.forget_batches();
         }
         for blocked_on in BlockedOn::ALL {
             for _ in 0..self.wait_queue.begin_turn(blocked_on) {
@@ -198,7 +202,13 @@ impl Head {
             (
                 Ok(Validated { count, .. }),
                 Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch),
-            ) => self.write_batch(ctx, &pending, count, batch),
+            ) => {
+                let keys = self.builder.guarded.keys_in(batch);
+                let Verdict::Clear = self.tag_queue.judge_batch(&self.builder, &keys) else {
+                    return Err((BlockedOn::Clock, pending));
+                };
+                self.write_batch(ctx, &pending, count, batch, keys)
+            }
             (Ok(_), Body::Claim(..)) => {
                 let stamp = self.builder.stamp(ctx.now, append.after, 1);
                 let receipt = pending.record_outcome(ctx, &mut self.builder, stamp, None);
@@ -322,10 +332,18 @@ impl Head {
     }
 
     /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.
-    fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
+    fn write_batch(
+        &mut self,
+        ctx: &mut NodeContext,
+        pending: &PendingAppend,
+        count: u64,
+        batch: &Bytes,
+        keys: BatchKeys,
+    ) {
         let place = pending.append.body.run().and_then(|run| self.builder.place_of_run(run.shard));
         let first = self.builder.stamp(ctx.now, pending.append.after, count);
         self.builder.write_batch(first, count, batch);
+        self.builder.guarded.note_batch(first, keys, ctx.setup.tuning.remembered_tags);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         if let Some(run) = pending.produced_run() {
             self.builder.change(
@@ -375,7 +393,7 @@ pub(super) enum BlockedOn {
     Room,
     /// For other atomic appends to finish.
     Agreement,
-    /// For an earlier batch, or for another lane's clock. This is rare.
+    /// For an earlier batch, for another lane's clock, or for a guard of one of a batch's keys. This is rare.
     Clock,
     /// For a silent lane to come back, for this lane's keys or its handover, or for news of a topic. Thousands may wait
     /// for this, so they are tried again only when it happens.

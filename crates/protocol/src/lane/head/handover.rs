@@ -16,7 +16,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, Lane, Shard, Stamp, Time};
+use sennit_wire::{Epoch, Lane, Origin, Shard, Stamp, Time};
 
 use super::Head;
 use super::append::BlockedOn;
@@ -87,7 +87,9 @@ impl Head {
                 layout.first_epoch(ctx.local(child)).is_some_and(|fence| fence.0 <= closed.0 + 1);
             if has_let_go && log.state.has_its_shards(layout, self.lane) {
                 let limit = (ctx.setup.tuning.remembered as usize / PAGE_FRACTION).max(1);
-                let page = page_for(query, &log.state, limit, |shard| layout.has_held(child, shard));
+                let page = page_for(query, &log.state, ctx.setup.origin, limit, |shard| {
+                    layout.has_held(child, shard)
+                });
                 ctx.send_to_head(child, HeadMessage::Handover(Box::new(page)));
             } else {
                 self.handovers.asked.insert(child, query);
@@ -130,6 +132,7 @@ impl Head {
 fn page_for(
     query: HandoverQuery,
     state: &LaneState,
+    origin: Origin,
     limit: usize,
     has_moved: impl Fn(Shard) -> bool,
 ) -> HandoverPage {
@@ -161,7 +164,7 @@ fn page_for(
                 )
             }
             Place::ForgottenTags(after) => {
-                let rows = state.tags.evicted_after(after, limit, &has_moved);
+                let rows = forgotten_after(state, origin, after, limit, &has_moved);
                 (
                     rows.last()
                         .copied()
@@ -179,4 +182,24 @@ fn page_for(
             None => place = next,
         }
     }
+}
+
+/// The first shards beyond one that have had tags evicted, or keys. The child could not otherwise tell how far its parent's
+/// keys go, since it counts a shard's entries anew (A9).
+fn forgotten_after(
+    state: &LaneState,
+    origin: Origin,
+    after: Option<Shard>,
+    limit: usize,
+    has_moved: impl Fn(Shard) -> bool,
+) -> Vec<(Shard, Stamp)> {
+    let mut rows = BTreeMap::from_iter(state.tags.evicted_after(after, limit, &has_moved));
+    let is_wanted =
+        |shard: Shard| Some(shard) > after && has_moved(shard) && state.shard_counts.has_keys(shard);
+    let totals = state.totals.list(origin, after.unwrap_or(Shard(0)));
+    for (shard, total) in totals.filter(|(shard, _)| is_wanted(*shard)).take(limit) {
+        let forgotten = rows.entry(shard).or_default();
+        *forgotten = total.newest.max(*forgotten);
+    }
+    rows.into_iter().take(limit).collect()
 }

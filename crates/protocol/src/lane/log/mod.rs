@@ -4,6 +4,7 @@
 
 mod catch_up_parts;
 mod clock;
+mod guarded_shards;
 mod key_fetch;
 mod lease;
 mod pending;
@@ -23,6 +24,7 @@ use sennit_wire::{
 };
 
 pub(crate) use self::catch_up_parts::CatchUpParts;
+pub(crate) use self::guarded_shards::{BatchKeys, untagged_keys};
 use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
 use self::prefetch::Prefetch;

@@ -52,25 +52,25 @@ public final class NewEntry {
     return this;
   }
 
-  /** Tags the entry with each of its keys. Guards see only entries that have tags, so call it on every entry of a ledger. */
+  /** Tags the entry with each of its keys. With {@link #unlessChanged}, that guards them all. */
   public NewEntry tagKeys() {
     tagKeys = true;
     return this;
   }
 
-  /** Names anything else that the entry changes. */
+  /** Names something that the entry changes. On a topic of several shards, it must be one of the entry's keys. */
   public NewEntry tag(String name) {
     tags.add(Objects.requireNonNull(name));
     return this;
   }
 
-  /** Names what the entry depends on, but does not change. */
+  /** Names what the entry depends on, but does not change. On a topic of several shards, it must be one of the entry's keys. */
   public NewEntry guard(String name) {
     guards.add(Objects.requireNonNull(name));
     return this;
   }
 
-  /** Refuses the entry if this region has appended another with one of its tags or guards since the bookmark. */
+  /** Refuses the entry if this region has appended another since the bookmark that has one of its tags or guards as a key or a tag. */
   public NewEntry unlessChanged(String bookmark) {
     unlessChanged = Objects.requireNonNull(bookmark);
     return this;
