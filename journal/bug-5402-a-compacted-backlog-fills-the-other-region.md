@@ -1,13 +1,18 @@
 # BUG-5402: a compacted backlog fills the other region
 
-2027-01-10. Severity: high. Status: **open**.
+2027-01-10. Severity: high. Status: fixed.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of the core split two regions, and appended 509 MiB of text that compaction shrank to 26. At the heal the other region's disks of 256 MiB filled, and it refused its own appends for 4 s.
 
-**What happens.** A compacted backlog arrives many times larger, and fills the other region, which refuses its own appends.
+**Cause.** Packs are shipped expanded. Copies could take half of the reserve, where appends stop at its start, and they waited only with a bucket. A catch-up also paused compaction until the disk was nearly full.
 
-**How to avoid it.** Leave room for a backlog as it is before compression.
+**Fix.** Copies and repairs leave a margin of one segment and a second reserve. Within it they wait for any compaction that would halve a segment, which starts at once. They go on if compaction has nothing to gain, or after 3 s, since a head blames a follower after 4.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**What remains.** A region's share is of the room that older entries leave, and copies that await compaction count as those. So a region whose own backlog is over a third of the margin can be refused for that moment.
+That showed in the simulator with disks of 8 MiB, whose margin is 384 KiB, at 100 appends a second. The test makes 20.
 
-**Test.** [`plain/a_compacted_backlog_fills_the_other_region.py`](../testing/reproductions/plain/a_compacted_backlog_fills_the_other_region.py), listed as `open`.
+**With other features.** See BUG-5401. An erasure's purge is compaction that always pays, and is not delayed.
+
+**Cost.** A nearly full disk may delay remote entries by 3 s. The script's heal took 4.0 s on a busy machine, and 2.2 s against 2.4 on a quiet one.
+
+**Tests.** `a_backlog_that_was_compacted_refuses_no_append_in_the_region_that_copies_it`, and `plain/a_compacted_backlog_fills_the_other_region.py`.

@@ -12,7 +12,6 @@ server/report.rs:43). The controller drops it from all of its lanes at once (con
 `Balance::recruit` (control/placement/balance.rs:113) sets no limit on a node's seats. So every lane goes to the last two or three nodes
 with room, which cannot carry them. Each recruit copies what is not yet admitted, and that counts against its own share
 (crates/storage/src/store/retention.rs:268). It is full within seconds, and every lane moves again, which restarts its feeds.
-`a_share_is_not_a_full_disk.patch` ended the storm on separate machines. It is an experiment, and not the whole fix.
 
 On a starved machine a tail may outwait `patience`, and then reports what it has yet to get as lacking. With more patience it gets them all.
 """

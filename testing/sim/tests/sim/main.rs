@@ -18,6 +18,7 @@ mod cut_links;
 mod cut_nodes;
 mod deployment;
 mod diagnostics;
+mod disk_shares;
 mod erasure;
 mod failover;
 mod finality;
