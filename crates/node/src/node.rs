@@ -101,6 +101,7 @@ impl Node {
         let shared = Arc::new(Shared {
             directory: NodeDirectory::new(&cluster, config.dial),
             resolver: Default::default(),
+            dial_budgets: Default::default(),
             cluster: ClusterFile::new(config.cluster, cluster),
             origin,
             me: info,

@@ -59,8 +59,17 @@ pub const LINK_ACK_INTERVAL: Duration = Duration::from_millis(300);
 pub const QUIET_ACK_INTERVAL: Duration = Duration::from_secs(9);
 /// A bulk link is probed like any other for this long after its last message.
 pub const QUIET_LINK_DELAY: Duration = Duration::from_millis(900);
-/// While a link is down, a new attempt to connect begins this often.
+/// While a link is down, a new attempt to connect begins this often. One to another region also waits for its turn.
 pub const DIAL_INTERVAL: Duration = Duration::from_millis(125);
+/// A region's nodes together have a turn to dial another region this often.
+pub const REGION_DIAL_TURN: Duration = Duration::from_millis(20);
+/// But each has one this often, so that it finds a heal in time.
+pub const MAX_DIAL_TURN: Duration = Duration::from_millis(300);
+/// A node saves up this much time's turns.
+pub const DIAL_BURST: Duration = Duration::from_secs(1);
+/// A link's dials out of turn are this far apart. That doubles while it takes every one, up to the next.
+pub const MIN_EXTRA_DIAL_SPACING: Duration = Duration::from_secs(1);
+pub const MAX_EXTRA_DIAL_SPACING: Duration = Duration::from_secs(8);
 /// The least time between attempts, however often a dial is asked for.
 pub const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 /// For connecting, and again for the greeting.

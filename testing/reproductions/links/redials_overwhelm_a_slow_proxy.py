@@ -2,7 +2,7 @@
 
 The bug: the nodes begin some 1,600 connections a second, the proxy cannot keep up, and the links stay down.
 The promise: 8, "while any path joins two regions, entries flow along it".
-The cause: crates/node/src/peer/dial.rs:83-99, as in redials_keep_a_appended_link_full.py.
+The cause: crates/node/src/peer/dial.rs:83-99, as in redials_keep_a_healed_link_full.py.
 
 With `control`, a firewall lets only 100 connections a second reach the same proxy. It needs root, for a network namespace.
 """

@@ -4,6 +4,7 @@ use sennit_transport::Socket;
 use sennit_transport::connection::{Connection, ConnectionError};
 use sennit_transport::outbox::send_one;
 use sennit_wire::{BootId, Caller, Greeting, Hello, NodeId, Wire};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::security::tls;
@@ -11,8 +12,13 @@ use crate::shared::Shared;
 use crate::timeouts::INQUIRY_TIMEOUT;
 
 pub async fn open_socket(shared: &Shared, to: NodeId, address: &str) -> Result<Socket, ConnectionError> {
+    secure(shared, to, shared.resolver.connect(address).await?).await
+}
+
+/// Makes the TLS handshake, if the cluster has TLS.
+pub async fn secure(shared: &Shared, to: NodeId, tcp: TcpStream) -> Result<Socket, ConnectionError> {
     let tls = shared.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
-    Ok(Socket::call(shared.resolver.connect(address).await?, tls).await?)
+    Ok(Socket::call(tcp, tls).await?)
 }
 
 pub fn hello(shared: &Shared, callee: NodeId, caller: Caller) -> Hello {

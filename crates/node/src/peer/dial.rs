@@ -2,9 +2,10 @@
 //!
 //! While a link is down, attempts overlap: a new one starts before the last has failed. Whichever
 //! starts first after a heal gets through, so no one waits out TCP's backoff. To another region
-//! they begin as soon as a connection stalls, since a cut may heal before that is given up for lost.
+//! they begin as soon as a connection stalls, since a cut may heal before that is given up for lost,
+//! and they keep to [a budget](crate::shared::dial_budget).
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::ErrorKind;
@@ -20,13 +21,14 @@ use sennit_transport::{Socket, StripedStream};
 use sennit_wire::{Caller, Greeting, JoinTicket, MAX_HELLO_BYTES, NodeId, Rejection, Wire};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{info, warn};
 
 use super::LinkAck;
 use super::link::{Link, LinkConnection};
-use crate::net::calling::{hello, open_socket};
+use crate::net::calling::{hello, open_socket, secure};
 use crate::shared::Shared;
+use crate::shared::dial_budget::{DialBudget, ExtraDials};
 use crate::timeouts::{
     DIAL_INTERVAL, DIAL_TIMEOUT, LINK_ACK_INTERVAL, LINK_SILENCE_TIMEOUT, LINK_STALL_DELAY,
     MIN_DIAL_INTERVAL, PATIENT_DIAL_TIMEOUT, QUIET_ACK_INTERVAL, REJECTED_DIAL_INTERVAL,
@@ -37,7 +39,9 @@ const MAX_ATTEMPTS: usize = 48;
 
 struct Dialler {
     link: Rc<Link>,
-    is_remote: Cell<bool>,
+    /// Only a link to another region has one, from its first attempt.
+    budget: OnceCell<Arc<DialBudget>>,
+    extra_dials: Cell<ExtraDials>,
     attempts: Cell<usize>,
     /// Whether to send without waiting for the greeting. Not after a connection was accepted and
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
@@ -67,7 +71,8 @@ enum Patience {
 pub async fn keep_up(link: Rc<Link>) {
     let dialler = Rc::new(Dialler {
         link: link.clone(),
-        is_remote: Cell::new(false),
+        budget: OnceCell::new(),
+        extra_dials: Cell::default(),
         attempts: Cell::new(0),
         may_send_early: Cell::new(true),
         rejected: Cell::new(false),
@@ -79,19 +84,24 @@ pub async fn keep_up(link: Rc<Link>) {
         last_logged: RefCell::default(),
     });
     spawn_local(dialler.clone().report_blockage());
-    let mut dialled = Instant::now();
+    let (mut dialled, mut tried_at) = (Instant::now(), None);
     loop {
         link.drop_stale_messages();
         if !link.needs_connection() {
             link.dial_wanted.notified().await;
+            tried_at = None;
             continue;
         }
         if dialled.elapsed() > LINK_SILENCE_TIMEOUT {
             dialled = Instant::now();
             dialler.dial_other_channels();
         }
-        if dialler.rejected.get() || dialler.resumes.get() <= Instant::now() {
-            dialler.spawn_attempt();
+        if dialler.may_dial() {
+            dialler.await_turn(tried_at).await;
+            tried_at = Some(Instant::now());
+            if dialler.may_dial() {
+                dialler.spawn_attempt();
+            }
         }
         let pause = if dialler.rejected.get() { REJECTED_DIAL_INTERVAL } else { DIAL_INTERVAL };
         sleep(MIN_DIAL_INTERVAL).await;
@@ -111,17 +121,55 @@ impl Dialler {
     /// The receiver notices a silent control channel by itself, but cannot tell whether another has anything to bring.
     async fn report_blockage(self: Rc<Self>) {
         let (link, mut is_acked) = (&self.link, self.is_acked.subscribe());
-        while link.channel != Channel::Control && !self.is_remote.get() {
+        while link.channel != Channel::Control && !self.is_remote() {
             is_acked.wait_for(|it| !it).await.ok();
             let mut patience = LINK_SILENCE_TIMEOUT;
             while timeout(patience, is_acked.wait_for(|it| *it)).await.is_err()
                 && link.is_wanted()
-                && !self.is_remote.get()
+                && !self.is_remote()
             {
                 link.worker.shared.inbox.send(Input::Link(link.to, LinkEvent::Blocked));
                 patience = DIAL_INTERVAL;
             }
         }
+    }
+
+    fn is_remote(&self) -> bool {
+        self.budget.get().is_some()
+    }
+
+    fn may_dial(&self) -> bool {
+        self.link.needs_connection() && (self.rejected.get() || self.resumes.get() <= Instant::now())
+    }
+
+    /// Waits for the link's turn to dial another region, or for news from there. `tried_at` is None for its first attempt
+    /// since it was last up.
+    async fn await_turn(&self, tried_at: Option<Instant>) {
+        let Some(budget) = self.budget.get() else { return };
+        // A stall is as likely to mean a full path as a cut one, so it earns no dial out of turn.
+        if tried_at.is_none() && !self.link.is_stalled() && self.try_extra_dial() {
+            return;
+        }
+        let shared = &self.link.worker.shared;
+        let nodes = shared.cluster.get().regions[usize::from(shared.origin.0)].nodes.len();
+        let out_of_turn = async {
+            budget.await_news(tried_at.unwrap_or_else(Instant::now)).await;
+            while !self.try_extra_dial() {
+                budget.await_news(Instant::now()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = out_of_turn => {}
+            () = budget.take_turn(nodes, || self.may_dial()) => {}
+        }
+    }
+
+    fn try_extra_dial(&self) -> bool {
+        let mut extra_dials = self.extra_dials.get();
+        let may_dial = self.may_dial() && extra_dials.try_take(Instant::now());
+        self.extra_dials.set(extra_dials);
+        may_dial
     }
 
     fn spawn_attempt(self: &Rc<Self>) {
@@ -140,7 +188,7 @@ impl Dialler {
         let attempt = self.attempt(began, if is_patient { PATIENT_DIAL_TIMEOUT } else { DIAL_TIMEOUT }).await;
         if is_patient || self.patience.get() != Patience::UnderWay {
             let is_due =
-                matches!(attempt, Err(ConnectionError::Silent)) && self.is_remote.get() && !self.link.is_up();
+                matches!(attempt, Err(ConnectionError::Silent)) && self.is_remote() && !self.link.is_up();
             self.patience.set(if is_due { Patience::Due } else { Patience::Needless });
         }
         self.attempts.set(self.attempts.get() - 1);
@@ -223,16 +271,18 @@ impl Dialler {
 
     async fn call(&self, allowed: Duration) -> Result<Connection, ConnectionError> {
         let (shared, to) = (&self.link.worker.shared, self.link.to);
-        let (origin, node) =
+        let (_, node) =
             shared.directory.find(to).ok_or(ConnectionError::Dropped("its address is not known yet"))?;
-        if origin != shared.origin {
-            self.is_remote.set(true);
+        if let Some(budget) = shared.dial_budget(to) {
+            self.budget.get_or_init(|| budget);
             self.link.record_other_region();
         }
+        let deadline = Instant::now() + allowed;
+        let tcp = timeout_at(deadline, shared.resolver.connect(&node.address)).await;
+        self.budget.get().inspect(|budget| budget.record_connect(matches!(tcp, Ok(Ok(_)))));
         let call = async {
-            let connection =
-                Connection::new(StripedStream::new(open_socket(shared, to, &node.address).await?));
-            connection.socket().fix_width(self.link.channel.connections(self.is_remote.get()));
+            let connection = Connection::new(StripedStream::new(secure(shared, to, tcp??).await?));
+            connection.socket().fix_width(self.link.channel.connections(self.is_remote()));
             if self.link.channel == Channel::Data {
                 connection.socket().mark_unpaced();
             }
@@ -240,7 +290,7 @@ impl Dialler {
                 .await
                 .map(|()| connection)
         };
-        timeout(allowed, call).await?
+        timeout_at(deadline, call).await?
     }
 
     async fn send(
@@ -313,7 +363,7 @@ impl Dialler {
     }
 
     async fn detect_stall(&self, active: &LinkConnection, moved: Instant) -> Infallible {
-        if self.is_remote.get() {
+        if self.is_remote() {
             // Setting up takes at least two round trips, and progress shows within one and an ack.
             sleep_until(moved + self.setup.get() / 2 + LINK_ACK_INTERVAL + LINK_STALL_DELAY).await;
             self.suspect_bulk();
@@ -381,7 +431,7 @@ impl Dialler {
             // TLS reports a certificate that either side will not accept as invalid data.
             ConnectionError::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
             // Another region may have learned this node's address from the twin.
-            ConnectionError::Rejected(Rejection::Twin) if !self.is_remote.get() => {
+            ConnectionError::Rejected(Rejection::Twin) if !self.is_remote() => {
                 self.rejected.set(true);
                 self.link.worker.shared.standing.record_refusal();
             }
@@ -392,6 +442,7 @@ impl Dialler {
     }
 
     fn report_up(&self) {
+        self.budget.get().inspect(|budget| budget.record_handshake());
         if self.link.channel == Channel::Control {
             self.link.worker.shared.inbox.send(Input::Link(self.link.to, LinkEvent::Opened));
         }

@@ -171,6 +171,10 @@ impl Link {
         self.state.borrow().connection_state() == Some(ConnectionState::Greeted)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.state.borrow().connection_state() == Some(ConnectionState::Stalled)
+    }
+
     pub fn needs_connection(&self) -> bool {
         !self.is_up() && self.is_wanted()
     }

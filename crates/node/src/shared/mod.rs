@@ -1,6 +1,7 @@
 //! What all of a node's threads share.
 
 pub mod cluster_file;
+pub mod dial_budget;
 pub mod directory;
 mod host;
 pub mod inbox;
@@ -16,10 +17,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use sennit_gateway::Pool;
 use sennit_protocol::Input;
 use sennit_transport::Resolver;
-use sennit_wire::{BootId, FileSetting, NodeInfo, Origin, Report, VersionRange};
+use sennit_wire::{BootId, FileSetting, NodeId, NodeInfo, Origin, Report, VersionRange};
 use tokio::sync::watch;
 
 use self::cluster_file::ClusterFile;
+use self::dial_budget::{DialBudget, DialBudgets};
 use self::directory::NodeDirectory;
 use self::inbox::Inbox;
 use self::invitations::Invitations;
@@ -53,6 +55,7 @@ pub struct Shared {
     pub io_threads: IoThreads,
     pub directory: NodeDirectory,
     pub resolver: Resolver,
+    pub dial_budgets: DialBudgets,
     pub tls: Option<Tls>,
     pub tokens: Tokens,
     pub watched_files: WatchedFiles,
@@ -69,6 +72,12 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// None for a node of this region, or one that is not known yet.
+    pub fn dial_budget(&self, node: NodeId) -> Option<Arc<DialBudget>> {
+        let (origin, _) = self.directory.find(node).filter(|(origin, _)| *origin != self.origin)?;
+        Some(self.dial_budgets.of(origin))
+    }
+
     /// The versions that another node may speak. It must be able to read what this one sends.
     pub fn peer_versions(&self) -> VersionRange {
         VersionRange::peer(self.version.load(Ordering::Relaxed))

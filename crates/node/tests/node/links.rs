@@ -1,8 +1,9 @@
 //! Links between nodes: through cuts, deaths and departures.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sennit::{Client, Start, Until};
 use sennit_wire::NodeId;
@@ -67,6 +68,39 @@ async fn a_quiet_link_is_dialled_afresh_before_it_is_needed() {
         eventually(async || relay.serials.lock().unwrap().range(..accepted).next().is_none()).await;
         cut.store(false, SeqCst);
     }
+}
+
+/// BUG-5403. A busy machine makes fewer dials, and the count is judged by the time that really passed.
+#[tokio::test]
+#[ignore = "long; .ci/run runs it"]
+async fn a_nodes_dials_to_a_region_do_not_grow_with_its_links() {
+    let (fixture, mut relays) = (Fixture::secure(&[("east", 3), ("far", 5)]), BTreeMap::new());
+    for name in (1..=5).map(|number| format!("far-{number}")) {
+        let relay = Relay::to(fixture.node(&name).address.clone()).await;
+        relays.insert(name, relay);
+    }
+    let addresses = BTreeMap::from_iter(relays.iter().map(|(name, it)| (name.clone(), it.address.clone())));
+    for name in ["east-1", "east-2", "east-3"] {
+        fixture.configure(name, |config| config.dial = addresses.clone());
+    }
+    let fixture = fixture.started();
+    let east = fixture.client("east", &fixture.admin).await.session();
+    let far = fixture.client("far", &fixture.admin).await.session();
+    let mut reader = far.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    let before = east.append(0, b"before").await.unwrap();
+    assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, before);
+
+    let cut = |is_cut| relays.values().for_each(|it| it.cut_forth.store(is_cut, SeqCst));
+    let dials = || relays.values().map(|it| it.accepted.load(SeqCst)).sum::<u64>();
+    cut(true);
+    let during = east.append(0, b"during").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let (began, earlier) = (Instant::now(), dials());
+    eventually(async || dials() > earlier + 400).await;
+    let rate = (dials() - earlier) as f64 / began.elapsed().as_secs_f64();
+    assert!(rate < 80.0, "east dialled {rate:.0} times a second");
+    cut(false);
+    assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, during);
 }
 
 /// BUG-3586.
