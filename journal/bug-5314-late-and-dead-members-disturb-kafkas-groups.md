@@ -1,13 +1,15 @@
 # BUG-5314: late and dead members disturb Kafka's groups
 
-2027-01-10. Severity: high. Status: **open**.
+2027-01-10. Severity: high. Status: **partly fixed**.
 
 **Kind.** Outages and stalls.
 
-**What happens.** A dead process's late `JoinGroup` fences its live successor. A dead member outlives changing coordinators. A commit of 0 on a merged topic fails a whole `OffsetFetch` while a region is added.
+**What happens.** A dead member outlives changing coordinators. A commit of 0 on a merged topic fails a whole `OffsetFetch` while a region is added.
 
-**How to avoid it.** Restart a fenced consumer.
+**How to avoid it.** Keep brokers up for longer than a session, and add regions while such groups are idle.
 
 **How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of each script give the promise and the cause, which is from reading.
 
-**Test.** [`kafka_groups/a_dead_process_fences_a_static_member.py`](../testing/reproductions/kafka_groups/a_dead_process_fences_a_static_member.py), [`kafka_groups/a_dead_member_outlives_changing_coordinators.py`](../testing/reproductions/kafka_groups/a_dead_member_outlives_changing_coordinators.py), [`kafka_groups/a_commit_of_0_on_a_merged_topic_blocks_all_others.py`](../testing/reproductions/kafka_groups/a_commit_of_0_on_a_merged_topic_blocks_all_others.py), listed as `open`.
+**Fix so far.** A dead process's late `JoinGroup` no longer fences its live successor (BUG-5007).
+
+**Test.** [`kafka_groups/a_dead_process_fences_a_static_member.py`](../testing/reproductions/kafka_groups/a_dead_process_fences_a_static_member.py), [`kafka_groups/a_dead_member_outlives_changing_coordinators.py`](../testing/reproductions/kafka_groups/a_dead_member_outlives_changing_coordinators.py), [`kafka_groups/a_commit_of_0_on_a_merged_topic_blocks_all_others.py`](../testing/reproductions/kafka_groups/a_commit_of_0_on_a_merged_topic_blocks_all_others.py). All but the first are listed as `open`.

@@ -2,8 +2,9 @@
 
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from wire import FETCH, LIST_OFFSETS, PATIENCE_S, Connection, one_topic, text
+from wire import FETCH, LIST_OFFSETS, METADATA, PATIENCE_S, Connection, one_topic, text
 
 DESCRIBE_CONFIGS, ALTER_CONFIGS = 32, 44
 SET, SUBTRACT = 0, 3
@@ -56,3 +57,38 @@ def test_an_unread_answer_counts_against_the_brokers_memory(own_cluster):
         assert broker.receive().take("ii")[1] == 65_000
     while cluster.pool_use("east-1", "kafka_expanded_bytes") > 0:
         assert time.monotonic() < deadline
+
+
+def test_listings_wait_for_their_memory_and_are_all_answered(own_cluster):
+    """BUG-5503. Nobody reads at first, and together the answers are more than a broker may hold."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "1")
+    for _ in range(100):
+        cluster.create_topic(1024)
+    brokers = [Connection(cluster.bootstrap()) for _ in range(120)]
+    for broker in brokers:
+        for _ in range(2):
+            broker.send(METADATA, 7, struct.pack(">ib", -1, 0))
+    deadline = time.monotonic() + PATIENCE_S
+    while cluster.pool_use("east-1", "kafka_listing_bytes") < 200 << 20:
+        assert time.monotonic() < deadline
+    with ThreadPoolExecutor(len(brokers)) as pool:
+        sizes = set(pool.map(lambda broker: len(broker.receive().getvalue()) + len(broker.receive().getvalue()), brokers))
+    assert len(sizes) == 1 and min(sizes) > 6_000_000
+
+
+def test_a_listing_has_every_topic_that_was_created_before_it(cluster):
+    """Listings share their lookups."""
+    broker = Connection(cluster.brokers()["east-1"])
+    for _ in range(3):
+        topic = cluster.create_topic()
+        assert text(topic) in broker.call(METADATA, 7, struct.pack(">ib", -1, 0)).getvalue()
+
+
+def test_a_merged_topic_is_charged_by_its_shards_and_once_however_often_it_is_named(own_cluster):
+    """BUG-5504."""
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "1")
+    broker, merged = Connection(cluster.bootstrap()), "_merged." + cluster.create_settled_topic(1024)
+    partitions = [struct.pack(">iqi", 0, 0, 1 << 20)] * 50
+    answer = broker.call(FETCH, 4, struct.pack(">iiiib", -1, 500, 1, 1 << 20, 0) + one_topic(merged, partitions))
+    assert len(answer.getvalue()) < 200
+    assert cluster.pool_use("east-1", "kafka_cursors") == 1 + 1024 // 16

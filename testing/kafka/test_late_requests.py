@@ -95,6 +95,34 @@ def test_a_node_that_was_cut_off_appends_nothing_for_an_http_caller_that_has_gon
         assert "abandoned" not in values[values.index("later") :]
 
 
+def test_a_node_that_was_cut_off_makes_no_old_change_for_an_http_caller(own_cluster):
+    """BUG-5007. The callers stay connected, as they seem to if the network loses their farewell."""
+    cluster = own_cluster("--regions", "east", "--nodes", "5", "--lanes", "2")
+    deleted, consumed = cluster.create_topic(), cluster.create_topic()
+    cluster.run("read", "--topic", consumed, "--group", "billing")
+    [node] = [it for it in cluster.description["regions"][0]["nodes"] if it["name"] == "east-5"]
+    requests = [("DELETE", f"/v1/topics/{deleted}"), ("POST", "/v1/groups/billing/reset?to=end")]
+    callers = [HTTPConnection(node["http"]) for _ in requests]
+    for caller in callers:
+        caller.request("GET", f"/v1/topics/{deleted}")
+        caller.getresponse().read()
+    cluster.run("fault", "isolate", "east-5")
+    for caller, request in zip(callers, requests, strict=True):
+        caller.request(*request)
+    time.sleep(4)
+    cluster.run("topic", "delete", deleted, "--yes")
+    cluster.run("topic", "create", deleted, "--shards", 1)
+    for topic in [deleted, consumed]:
+        cluster.run("append", "--topic", topic, "later")
+    cluster.run("fault", "heal")
+    for caller in callers:
+        with suppress(ConnectionError):
+            assert caller.getresponse().status == 503
+    cluster.wait_until_healthy()
+    assert [entry["data"] for entry in cluster.read(deleted)] == ["later"]
+    assert [entry["data"] for entry in cluster.read(consumed, "--group", "billing")] == ["later"]
+
+
 def test_a_compacted_topic_keeps_its_records_whatever_races_with_that_change(cluster):
     """BUG-3054."""
     brokers = [Connection(address) for address in cluster.brokers().values()][:2]

@@ -48,6 +48,11 @@ impl Clients {
         cell.get_or_try_init(connect).await.cloned()
     }
 
+    /// The token's client, if that has connected.
+    pub fn connected(&self, token: &Fingerprint) -> Option<Client> {
+        self.clients.lock().get(token)?.get().cloned()
+    }
+
     /// Has the token's next request connect anew, since a panic may have left its client in any state.
     pub fn forget(&self, token: &Fingerprint) {
         self.clients.lock().remove(token);

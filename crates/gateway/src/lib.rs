@@ -14,8 +14,10 @@
 //! | Each token's quotas | [`Meter`] |
 //! | To know which requests may have been given up | [`Stalls`] |
 //! | To withdraw the appends of a caller that has gone | [`Departure`] |
+//! | To drop its other changes | [`while_awaited`] |
 //! | An SDK client for each token | [`Clients`] |
 
+mod abandonment;
 mod balance;
 mod clients;
 mod departure;
@@ -29,6 +31,7 @@ mod refusals;
 mod stalls;
 mod turns;
 
+pub use abandonment::{may_have_left, while_awaited};
 pub use balance::{Balancer, Loads};
 pub use clients::Clients;
 pub use departure::Departure;

@@ -176,6 +176,18 @@ impl Permit {
         self.pool.metrics.used.set(state.shares.total() as i64);
         had_room
     }
+
+    /// Gives back all but this much.
+    pub fn shrink_to(&mut self, amount: usize) {
+        let mut state = self.pool.state.lock();
+        let Some(grant) = state.grants.get_mut(&self.key) else { return };
+        let excess = grant.amount.saturating_sub(amount);
+        grant.amount -= excess;
+        state.shares.remove(self.key.0, excess);
+        self.pool.metrics.used.set(state.shares.total() as i64);
+        drop(state);
+        self.pool.released.notify_waiters();
+    }
 }
 
 impl Drop for Permit {

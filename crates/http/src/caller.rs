@@ -16,7 +16,7 @@ use sennit::machine::Pace;
 use sennit::{
     Bookmark, Client, ClientOptions, Context, Refusal, Session, ShardSet, Topic, TopicError, TopicId,
 };
-use sennit_gateway::{Authorization, Credentials, Departure, Holder, Permit};
+use sennit_gateway::{Authorization, Credentials, Departure, Holder, Permit, may_have_left, while_awaited};
 use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
 use tokio::time::timeout;
 
@@ -125,6 +125,16 @@ impl HttpCaller {
             true => Err(Problem::unavailable("this node has just stalled, so the request may be an old one")),
             false => Ok(()),
         }
+    }
+
+    /// Runs a handler that changes something, for as long as the caller is sure to be waiting.
+    pub async fn while_awaited<T>(&self, handler: impl Future<Output = T>) -> Result<T, Problem> {
+        let ThreadState { stalls, clients, .. } = self.thread();
+        let client = || clients.connected(&self.authorization().fingerprint);
+        let message =
+            "this node was paused or cut off, so it dropped the request, perhaps after carrying it out";
+        let outcome = while_awaited(|| may_have_left(stalls, self.received_at, client), handler).await;
+        outcome.ok_or_else(|| Problem::unavailable(message))
     }
 
     pub fn authorization(&self) -> &Authorization {

@@ -34,6 +34,16 @@ pub fn job(state: Arc<HttpState>, router: Router, tcp: TcpStream, leaving: watch
     Job { work: Box::pin(serve_connection(state, router, tcp, standing.clone(), leaving)), standing }
 }
 
+/// Whether it is an append, or a request of a group's member. Those are withdrawn or fenced, and give their exact outcome.
+fn settles_itself(path: &str) -> bool {
+    let mut parts = path.split('/').skip(2);
+    match parts.next() {
+        Some("append") => true,
+        Some("groups") => parts.nth(2).is_some(),
+        _ => false,
+    }
+}
+
 /// A connection counts as a pending handshake until its request has shown a good token. Without one it gets a
 /// single answer, or it could have megabytes of them pile up in the kernel by asking and never reading.
 async fn serve_connection(
@@ -85,6 +95,7 @@ async fn serve_connection(
         request.extensions_mut().insert(caller.clone());
         let (is_safe, is_keyed) =
             (request.method().is_safe(), request.headers().contains_key("idempotency-key"));
+        let is_droppable = !is_safe && !settles_itself(request.uri().path());
         let meter = caller.as_ref().map(|it| it.authorization().meter.clone()).unwrap_or_default();
         let (metering, request) = Metering::begin(meter, request);
         let handler = router.call(request);
@@ -92,7 +103,10 @@ async fn serve_connection(
         async move {
             metering.admit().await;
             let handler = async {
-                let Ok(response) = handler.await;
+                let Ok(response) = match &caller {
+                    Ok(caller) if is_droppable => caller.while_awaited(handler).await?,
+                    _ => handler.await,
+                };
                 let Ok(caller) = &caller else { return Ok(response) };
                 if let Some(problem) = response.extensions().get() {
                     caller.check_final(problem, is_keyed).await?;

@@ -11,6 +11,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
 use sennit::{Client, Pending};
+use sennit_gateway::while_awaited;
 
 use crate::broker::Caller;
 use crate::fetch::Fetcher;
@@ -116,11 +117,9 @@ pub async fn begin(
         ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
         ApiKey::InitProducerId => request
             .answer(&caller.broker.producer_ids.issue(&caller.client().await?, request.decode()?).await?),
-        ApiKey::Metadata => {
-            request.answer(&metadata::describe(caller, request.decode()?, &request.header).await?)
-        }
+        ApiKey::Metadata => request.answer(&metadata::describe(caller, &request).await?),
         ApiKey::DescribeTopicPartitions => {
-            request.answer(&metadata::describe_partitions(caller, request.decode()?).await?)
+            request.answer(&metadata::describe_partitions(caller, &request).await?)
         }
         // A client may be set up for SASL though the node asks for no tokens.
         ApiKey::SaslHandshake if !host.requires_tokens() => {
@@ -145,8 +144,13 @@ pub async fn begin(
         | ApiKey::AlterPartitionReassignments
         | ApiKey::ElectLeaders
         | ApiKey::IncrementalAlterConfigs => admin::answer(caller, &request).await,
+        ApiKey::OffsetDelete | ApiKey::DeleteGroups => {
+            match while_awaited(|| caller.has_gone(), group::answer(caller, &request)).await {
+                Some(frame) => frame,
+                None => return Ok(ready(Ok(Frame::default())).boxed_local()),
+            }
+        }
         ApiKey::OffsetCommit
-        | ApiKey::OffsetDelete
         | ApiKey::OffsetFetch
         | ApiKey::FindCoordinator
         | ApiKey::JoinGroup
@@ -155,8 +159,7 @@ pub async fn begin(
         | ApiKey::SyncGroup
         | ApiKey::DescribeGroups
         | ApiKey::ListGroups
-        | ApiKey::ConsumerGroupHeartbeat
-        | ApiKey::DeleteGroups => group::answer(caller, &request).await,
+        | ApiKey::ConsumerGroupHeartbeat => group::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
     // These wait by design, as a fetch does, and their callers know it.
@@ -166,8 +169,8 @@ pub async fn begin(
     Ok(ready(frame.and_then(|frame| request.charge_for(frame))).boxed_local())
 }
 
-/// These name their targets outright, so they are checked as they begin. The handlers of other changes check once they have
-/// bound theirs.
+/// These name their targets outright, so they are checked as they begin, and again if they wait for a takeover. The handlers of
+/// other changes check once they have bound theirs.
 fn changes_a_group(key: ApiKey) -> bool {
     use ApiKey::*;
     matches!(key, OffsetCommit | OffsetDelete | JoinGroup | Heartbeat | LeaveGroup | SyncGroup | DeleteGroups)

@@ -17,7 +17,7 @@ use sennit_gateway::{Holder, Permit, Pool};
 /// For any name in a request. A merged topic's may be longer than a topic's own.
 const MAX_NAME_BYTES: usize = 4 << 10;
 /// About what it takes to decode and answer one topic, partition, group or member.
-const ITEM_BYTES: usize = 256;
+pub const ITEM_BYTES: usize = 256;
 /// The configs that a new topic's answer describes take about as much as so many of those.
 const CONFIGS_ITEMS: usize = 24;
 /// For one request, counted by those.
@@ -137,7 +137,6 @@ macro_rules! lists {
 
 lists! {
     ProduceRequest: topic_data.name [partition_data];
-    FetchRequest: topics.topic [partitions];
     ListOffsetsRequest: topics.name [partitions];
     DeleteRecordsRequest: topics.name [partitions];
     CreatePartitionsRequest: topics.name;
@@ -252,6 +251,18 @@ impl Bounded for OffsetFetchRequest {
         for topic in self.topics.iter_mut().flatten() {
             let seen = seen.entry(topic.name.to_string()).or_default();
             topic.partition_indexes.retain(|index| seen.insert(*index));
+        }
+        Ok(bytes)
+    }
+}
+
+impl Bounded for FetchRequest {
+    fn bound(&mut self) -> Result<usize> {
+        let bytes = measure(self.topics.iter().map(|it| (it.topic.as_str(), it.partitions.len())))?;
+        // As in Kafka, a partition that is named twice is answered once.
+        let mut seen = HashSet::new();
+        for topic in &mut self.topics {
+            topic.partitions.retain(|asked| seen.insert((topic.topic.clone(), asked.partition)));
         }
         Ok(bytes)
     }

@@ -8,6 +8,7 @@ use sennit_gateway::{Clients, Credentials, Holder, Host, Meter, Pool, file_limit
 
 use crate::contact::Contact;
 use crate::group::Coordinators;
+use crate::listing::{AllTopics, MAX_LISTING_BYTES};
 use crate::peer::Peer;
 use crate::presence::Presence;
 use crate::producer_ids::ProducerIds;
@@ -25,8 +26,10 @@ const MAX_EXPANDED_BYTES: usize = 256 << 20;
 const MAX_DECOMPRESSED_BYTES: usize = 256 << 20;
 /// For fetched records that their consumers have yet to take.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
-/// Each partition that a connection fetches has one.
+/// Each partition that a connection fetches has one. A merged topic has [more](crate::source::Source::for_reading).
 const MAX_CURSORS: usize = 16_384;
+/// Of the merged topics whose offsets are being searched for, at about 2 KiB each.
+pub const MAX_SEARCHED_SHARDS: usize = 65_536;
 /// For records that have been read for consumers that are behind. Each such partition reserves 5 MiB, and the rest wait their turn.
 const MAX_READ_AHEAD_BYTES: usize = 768 << 20;
 /// How far each cursor's reader fetches ahead. A page is a quarter of this, and each page wakes four threads.
@@ -55,8 +58,11 @@ pub struct Broker {
     pub expanded_bytes: Arc<Pool>,
     pub decompressed_bytes: Arc<Pool>,
     pub answer_bytes: Arc<Pool>,
+    pub listing_bytes: Arc<Pool>,
     pub cursors: Arc<Pool>,
+    pub searched_shards: Arc<Pool>,
     pub read_ahead_bytes: Arc<Pool>,
+    pub all_topics: AllTopics,
     pub producer_ids: ProducerIds,
     pub time_indexes: TimeIndexes,
 }
@@ -72,8 +78,11 @@ impl Broker {
             expanded_bytes: host.pool("kafka_expanded_bytes", MAX_EXPANDED_BYTES),
             decompressed_bytes: host.pool("kafka_decompressed_bytes", MAX_DECOMPRESSED_BYTES),
             answer_bytes: host.pool("kafka_answer_bytes", MAX_ANSWER_BYTES),
+            listing_bytes: host.pool("kafka_listing_bytes", MAX_LISTING_BYTES),
             cursors: host.pool("kafka_cursors", MAX_CURSORS),
+            searched_shards: host.pool("kafka_searched_shards", MAX_SEARCHED_SHARDS),
             read_ahead_bytes: host.pool("kafka_read_ahead_bytes", MAX_READ_AHEAD_BYTES),
+            all_topics: AllTopics::default(),
             producer_ids: ProducerIds::new(host.me().id),
             time_indexes: TimeIndexes::default(),
             options,
@@ -109,6 +118,11 @@ impl Caller {
     /// False once its token has been revoked.
     pub fn is_in_force(&self) -> bool {
         self.broker.host.is_valid(&self.credentials.authorization.fingerprint)
+    }
+
+    /// Whether it has hung up, or may have done so unheard. The connection then takes no more requests.
+    pub fn has_gone(&self) -> bool {
+        self.presence.has_gone(|| self.clients.connected(&self.credentials.authorization.fingerprint))
     }
 
     pub fn meter(&self) -> &Meter {

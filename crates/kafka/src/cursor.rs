@@ -29,7 +29,9 @@ pub struct Readers(RefCell<BTreeMap<ReadersKey, Rc<Siblings>>>);
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct ReadersKey {
     token: Fingerprint,
-    shards: Vec<Shard>,
+    /// Ranges, so that a merged topic of many shards takes little.
+    shards: Vec<(Shard, Shard)>,
+    shard_count: usize,
     is_merged: bool,
     consumed: Option<Bytes>,
     restorer: Option<String>,
@@ -64,7 +66,8 @@ impl Cursor {
         let (token, offset) = (caller.credentials.authorization.fingerprint, opening.span.offset);
         let key = ReadersKey {
             token,
-            shards: source.shards.clone(),
+            shards: source.sets().iter().map(|set| set.range()).collect(),
+            shard_count: source.shards.len(),
             is_merged: source.is_merged(),
             consumed: source.consumed.as_ref().map(Wire::to_bytes),
             restorer: source.changelog.as_ref().map(|it| it.instance.clone()),

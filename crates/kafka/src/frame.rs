@@ -82,6 +82,7 @@ impl Prefix {
             body: body.rest,
             budget: None,
             decoded: Mutex::default(),
+            reserved: Mutex::default(),
         })
     }
 }
@@ -97,6 +98,8 @@ pub struct Request {
     budget: Option<Budget>,
     /// For its decoded form, and what its handler makes of that.
     decoded: Mutex<Option<Permit>>,
+    /// For an answer that was charged before it was built.
+    reserved: Mutex<Option<Permit>>,
 }
 
 impl Request {
@@ -120,10 +123,19 @@ impl Request {
         Ok(body)
     }
 
+    pub fn reserve_for_answer(&self, permit: Permit) {
+        *self.reserved.lock() = Some(permit);
+    }
+
     /// Counts its answer against the broker's memory until that has been sent.
     pub fn charge_for(&self, answer: Bytes) -> Result<Frame> {
         *self.decoded.lock() = None;
-        Ok(Frame { _permit: self.charge(answer.len())?, pieces: vec![answer] })
+        let mut permit = self.reserved.lock().take();
+        match &mut permit {
+            Some(reserved) => reserved.shrink_to(answer.len()),
+            None => permit = self.charge(answer.len())?,
+        }
+        Ok(Frame { _permit: permit, pieces: vec![answer] })
     }
 
     fn charge(&self, bytes: usize) -> Result<Option<Permit>> {

@@ -15,6 +15,7 @@
 //! | `producer_ids` | How does an idempotent producer get its id? |
 //! | `contact` | Is this broker in touch with its region? |
 //! | `broker` | What do all connections share, and who is calling? |
+//! | `listing` | How do many clients list topics in bounded memory? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
 //! | `topic_configs` | What does each of a topic's configs mean here? |
 //! | `offset_map` | Which of Kafka's offsets stands for one of the log's? |
@@ -54,6 +55,7 @@ mod group;
 mod in_flight;
 mod legacy;
 mod list_offsets;
+mod listing;
 mod log_start;
 mod metadata;
 mod offset_map;

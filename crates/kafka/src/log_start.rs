@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use sennit::Client;
 
+use crate::broker::Caller;
 use crate::offset_map::OffsetMap;
 use crate::read_ahead::in_background;
 use crate::source::Source;
@@ -26,14 +27,15 @@ pub struct LogStart {
 
 impl LogStart {
     /// Begins a lookup, if one is due.
-    pub fn refresh(&mut self, client: &Client, (topic, index): &(Arc<str>, i32)) {
+    pub fn refresh(&mut self, caller: &Arc<Caller>, client: &Client, (topic, index): &(Arc<str>, i32)) {
         if self.lookup.is_some() || self.asked_at.is_some_and(|at| at.elapsed() < REFRESH_INTERVAL) {
             return;
         }
-        let (client, topic, index) = (client.clone(), topic.clone(), *index);
+        let (caller, client, topic, index) = (caller.clone(), client.clone(), topic.clone(), *index);
         self.asked_at = Some(Instant::now());
         self.lookup = Some(in_background(async move {
-            let (source, session) = (Source::find(&client, &topic, index).await.ok()?, client.session());
+            let source = Source::find(&client, &topic, index).await.ok()?.for_search(&caller).ok()?;
+            let session = client.session();
             let find =
                 async |offsets: &OffsetMap| Ok(offsets.for_kafka(source.oldest_offset(&session).await?));
             source.with_offsets(&client, find).await.ok()

@@ -13,15 +13,16 @@ use kafka_protocol::messages::metadata_response::{
 };
 use kafka_protocol::messages::{
     BrokerId, DescribeTopicPartitionsRequest, DescribeTopicPartitionsResponse, MetadataRequest,
-    MetadataResponse, RequestHeader, TopicName,
+    MetadataResponse, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
 use ring::digest::{SHA256, digest};
-use sennit::{Client, NewTopic, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
-use sennit_gateway::KAFKA_GROUPS_TOPIC;
+use sennit::{Client, NewTopic, NodeId, NodeInfo, Shard, Topic, TopicError, TopicId, Topology};
 
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::frame::Request;
+use crate::listing;
 use crate::source::{Source, is_merged};
 
 /// kafkajs asks with this version at most. When it retries a send, it skips the brokers that have answered, and so loses
@@ -31,31 +32,31 @@ const NEWEST_WITH_ONE_LEADER: i16 = 6;
 /// As Kafka's `max.request.partition.size.limit`.
 const MAX_PAGE_PARTITIONS: i32 = 2000;
 
-/// A topic, with the shard that decides each partition's number and leader.
+/// The shards that decide a topic's partitions' numbers and leaders. A merged topic has the first of its lowest topic's.
+#[derive(Clone, Copy)]
 struct Listed {
-    name: String,
-    shards: Vec<Shard>,
+    topic: TopicId,
+    partitions: u32,
 }
 
 impl Listed {
     fn of(topic: &Topic) -> Self {
-        Self { name: topic.name().into(), shards: topic.shards().collect() }
+        Self { topic: topic.id(), partitions: topic.shard_count() }
+    }
+
+    fn shards(self) -> impl Iterator<Item = Shard> {
+        (0..self.partitions).map(move |number| self.topic.shard(number))
     }
 }
 
-pub async fn describe(
-    caller: &Caller,
-    request: MetadataRequest,
-    header: &RequestHeader,
-) -> Result<MetadataResponse> {
-    let version = header.request_api_version;
+pub async fn describe(caller: &Caller, asked: &Request) -> Result<MetadataResponse> {
+    let (request, header, version) = (asked.decode::<MetadataRequest>()?, &asked.header, asked.version());
     let (host, client) = (&caller.broker.host, caller.client().await?);
     caller.broker.contact.check(&client).await?;
     let options = &caller.broker.options;
     let created_partitions =
         (options.creates_topics && request.allow_auto_topic_creation).then_some(options.partitions);
-    let mut found = Vec::new();
-    let mut missing = Vec::new();
+    let (mut found, mut missing, mut all) = (Vec::new(), Vec::new(), None);
     match request.topics {
         // Version 0 has no null, so it asks for all topics with an empty list.
         Some(mut wanted) if version > 0 || !wanted.is_empty() => {
@@ -63,7 +64,7 @@ pub async fn describe(
             wanted.dedup_by(|one, other| one.name == other.name);
             for topic in wanted {
                 match find(&client, topic.name.as_ref(), created_partitions).await {
-                    Ok(topic) => found.push(topic),
+                    Ok(listed) => found.push((topic.name.unwrap_or_default(), listed)),
                     Err(failure) => missing.push(
                         MetadataResponseTopic::default()
                             .with_name(topic.name)
@@ -72,11 +73,12 @@ pub async fn describe(
                 }
             }
         }
-        _ => {
-            let topics = client.topics().await?;
-            found.extend(topics.iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC).map(Listed::of));
-        }
+        _ => all = Some(caller.broker.all_topics.get(&client).await?),
     }
+    let named = found.iter().map(|(name, listed)| (name.as_str(), *listed));
+    let topics = named.chain(all.iter().flat_map(|all| all.iter()).map(|it| (it.name(), Listed::of(it))));
+    let items = topics.clone().map(|(_, listed)| 1 + listed.partitions as usize).sum::<usize>();
+    listing::reserve(caller, asked, items + missing.len()).await?;
     let mut brokers = Brokers::with_replicas(caller, &client);
     if version <= NEWEST_WITH_ONE_LEADER {
         brokers.only_leader = Some(brokers.choose(header.client_id.as_deref().unwrap_or_default()).node_id);
@@ -85,37 +87,45 @@ pub async fn describe(
     Ok(MetadataResponse::default()
         .with_cluster_id(Some(format!("{}-{region}", host.cluster().id).into()))
         .with_controller_id(broker_id(host.me().id))
-        .with_topics(found.iter().map(|topic| brokers.describe_topic(topic)).chain(missing).collect())
+        .with_topics(
+            topics.map(|(name, listed)| brokers.describe_topic(name, listed)).chain(missing).collect(),
+        )
         .with_brokers(brokers.up))
 }
 
 /// The same as [`describe`] says of topics, a page at a time (KIP-966).
 pub async fn describe_partitions(
     caller: &Caller,
-    request: DescribeTopicPartitionsRequest,
+    asked: &Request,
 ) -> Result<DescribeTopicPartitionsResponse> {
-    let client = caller.client().await?;
+    let (request, client) = (asked.decode::<DescribeTopicPartitionsRequest>()?, caller.client().await?);
     caller.broker.contact.check(&client).await?;
+    let from = request.cursor.unwrap_or_default();
+    let mut room = request.response_partition_limit.clamp(1, MAX_PAGE_PARTITIONS) as usize;
     let mut names = BTreeSet::from_iter(request.topics.into_iter().map(|it| it.name));
     if names.is_empty() {
-        let topics = client.topics().await?.into_iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC);
-        names.extend(topics.map(|topic| TopicName(topic.name().to_owned().into())));
+        let all = caller.broker.all_topics.get(&client).await?;
+        listing::reserve(caller, asked, 2 * room).await?;
+        // The first may have no partitions left, and the last is for the next cursor.
+        let page = all.iter().filter(|topic| topic.name() >= from.topic_name.as_str()).take(room + 2);
+        names.extend(page.map(|topic| TopicName(topic.name().to_owned().into())));
+    } else {
+        listing::reserve(caller, asked, names.len() + room).await?;
     }
-    let (from, brokers) = (request.cursor.unwrap_or_default(), Brokers::with_replicas(caller, &client));
-    let mut room = request.response_partition_limit.clamp(1, MAX_PAGE_PARTITIONS) as usize;
+    let brokers = Brokers::with_replicas(caller, &client);
     let mut response = DescribeTopicPartitionsResponse::default().with_next_cursor(None);
     for name in names.range(from.topic_name.clone()..) {
         let topic = DescribeTopicPartitionsResponseTopic::default().with_name(Some(name.clone()));
-        let shards = match find(&client, Some(name), None).await {
-            Ok(listed) => listed.shards,
+        let listed = match find(&client, Some(name), None).await {
+            Ok(listed) => listed,
             Err(failure) => {
                 response.topics.push(topic.with_error_code(failure.code()));
                 continue;
             }
         };
         let first = if *name == from.topic_name { from.partition_index.max(0) as usize } else { 0 };
-        let partitions = shards.iter().skip(first).take(room).map(|shard| {
-            let it = brokers.describe_partition(*shard);
+        let partitions = listed.shards().skip(first).take(room).map(|shard| {
+            let it = brokers.describe_partition(shard);
             DescribeTopicPartitionsResponsePartition::default()
                 .with_partition_index(it.partition_index)
                 .with_leader_id(it.leader_id)
@@ -130,7 +140,7 @@ pub async fn describe_partitions(
             room -= partitions.len();
             response.topics.push(topic.with_partitions(partitions));
         }
-        if next < shards.len() {
+        if next < listed.partitions as usize {
             let cursor = Cursor::default().with_topic_name(name.clone()).with_partition_index(next as i32);
             return Ok(response.with_next_cursor(Some(cursor)));
         }
@@ -147,8 +157,8 @@ async fn find(
     let name =
         name.ok_or_else(|| Failure::new(ResponseError::UnknownTopicId, "topics have no ids"))?.as_str();
     if is_merged(name) {
-        let first = Source::find(client, name, 0).await?.shards[0];
-        return Ok(Listed { name: name.into(), shards: vec![first] });
+        let lowest = Source::find(client, name, 0).await?.topics().iter().map(Topic::id).min();
+        return Ok(Listed { topic: lowest.expect("a merged topic has a topic"), partitions: 1 });
     }
     let found = match (client.topic(name).await, created_partitions) {
         (Err(TopicError::Unknown(_)), Some(shards)) => {
@@ -204,10 +214,10 @@ impl Brokers {
         self.up.iter().max_by_key(rank).expect("this broker is up")
     }
 
-    fn describe_topic(&self, topic: &Listed) -> MetadataResponseTopic {
+    fn describe_topic(&self, name: &str, listed: Listed) -> MetadataResponseTopic {
         MetadataResponseTopic::default()
-            .with_name(Some(TopicName(topic.name.clone().into())))
-            .with_partitions(topic.shards.iter().map(|shard| self.describe_partition(*shard)).collect())
+            .with_name(Some(TopicName(name.to_owned().into())))
+            .with_partitions(listed.shards().map(|shard| self.describe_partition(shard)).collect())
     }
 
     /// Any broker would do as the leader, but the shard's head saves a hop.

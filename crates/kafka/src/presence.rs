@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use sennit::{Client, Session};
-use sennit_gateway::{BACKLOG_TIME, CALLERS_PATIENCE, Departure, Stalls};
+use sennit_gateway::{BACKLOG_TIME, CALLERS_PATIENCE, Departure, Stalls, may_have_left};
 
 use crate::failure::Failure;
 
@@ -85,6 +85,17 @@ impl Presence {
         }
         state.standing = Standing::TurnedAway;
         Err(Failure::new(ResponseError::RequestTimedOut, "the request was held up, and was not carried out"))
+    }
+
+    /// For a request that waits by design, and so cannot be [checked](Self::check) by how long its steps take.
+    pub fn has_gone(&self, client: impl FnOnce() -> Option<Client>) -> bool {
+        let state = &mut *self.state.lock();
+        let has_gone =
+            state.standing >= Standing::HungUp || may_have_left(&self.stalls, state.received_at, client);
+        if has_gone {
+            state.standing = Standing::TurnedAway;
+        }
+        has_gone
     }
 
     pub fn has_just_stalled(&self) -> bool {

@@ -386,6 +386,12 @@ impl ClientCore {
         self.view.has_panicked
     }
 
+    /// Whether it has been out of touch with half of its region, at any moment of this last stretch of time.
+    pub fn was_cut_off_within(&mut self, now: Time, time: Duration) -> bool {
+        self.view.contact.check(now, self.view.nodes.len());
+        self.view.contact.was_lost_within(now, time)
+    }
+
     /// Cuts batches, and does whatever is due.
     pub fn advance(&mut self, now: Time) {
         self.view.ping(now);

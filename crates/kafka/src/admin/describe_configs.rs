@@ -13,11 +13,12 @@ use kafka_protocol::messages::{
     DescribeConfigsRequest, DescribeConfigsResponse, ListConfigResourcesRequest, ListConfigResourcesResponse,
 };
 use sennit::{Client, Configs};
-use sennit_gateway::KAFKA_GROUPS_TOPIC;
 
 use super::{BROKER_RESOURCE, TOPIC_RESOURCE};
 use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::frame::Request;
+use crate::listing;
 use crate::topic_configs::{self, Kind, Region};
 
 /// Where a value comes from.
@@ -105,11 +106,8 @@ fn config(name: &'static str, kind: Kind, value: impl ToString) -> DescribeConfi
         .with_documentation(None)
 }
 
-pub async fn list(
-    client: &Client,
-    request: ListConfigResourcesRequest,
-    version: i16,
-) -> Result<ListConfigResourcesResponse> {
+pub async fn list(caller: &Caller, client: &Client, asked: &Request) -> Result<ListConfigResourcesResponse> {
+    let (request, version) = (asked.decode::<ListConfigResourcesRequest>()?, asked.version());
     // Version 0 lists only subscriptions to clients' metrics.
     let is_wanted =
         |kind| version > 0 && (request.resource_types.is_empty() || request.resource_types.contains(&kind));
@@ -123,8 +121,9 @@ pub async fn list(
         resources.extend(brokers.map(|node| resource(BROKER_RESOURCE, node.id.0.to_string())));
     }
     if is_wanted(TOPIC_RESOURCE) {
-        let topics = client.topics().await?.into_iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC);
-        resources.extend(topics.map(|topic| resource(TOPIC_RESOURCE, topic.name().into())));
+        let topics = caller.broker.all_topics.get(client).await?;
+        listing::reserve(caller, asked, topics.len()).await?;
+        resources.extend(topics.iter().map(|topic| resource(TOPIC_RESOURCE, topic.name().into())));
     }
     Ok(ListConfigResourcesResponse::default().with_config_resources(resources))
 }

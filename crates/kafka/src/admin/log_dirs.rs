@@ -17,11 +17,12 @@ use kafka_protocol::messages::{
     TopicName,
 };
 use sennit::{Bookmark, Client, ReadError, Shard, Topic};
-use sennit_gateway::KAFKA_GROUPS_TOPIC;
 use sennit_wire::BookmarkPart;
 use tokio::time::{Instant, timeout_at};
 
 use crate::broker::Caller;
+use crate::frame::Request;
+use crate::listing;
 
 /// It stands for the node's data folder, whose path is not every token's business.
 const FOLDER: &str = "/sennit";
@@ -30,11 +31,8 @@ const CONCURRENT_TOPICS: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(10);
 const UNKNOWN_SIZE: i64 = -1;
 
-pub async fn describe(
-    caller: &Caller,
-    client: &Client,
-    request: DescribeLogDirsRequest,
-) -> Result<DescribeLogDirsResponse> {
+pub async fn describe(caller: &Caller, client: &Client, asked: &Request) -> Result<DescribeLogDirsResponse> {
+    let request: DescribeLogDirsRequest = asked.decode()?;
     let (host, topology, deadline) = (&caller.broker.host, client.topology(), Instant::now() + PATIENCE);
     let mut wanted = HashMap::<_, HashSet<_>>::new();
     for topic in request.topics.iter().flatten() {
@@ -42,8 +40,7 @@ pub async fn describe(
     }
     let is_listed = |topic: &Topic, shard: Shard| {
         let is_wanted = wanted.get(topic.name()).is_some_and(|it| it.contains(&shard.number()));
-        (is_wanted || request.topics.is_none() && topic.name() != KAFKA_GROUPS_TOPIC)
-            && topology.replicas_of(shard).contains(&host.me().id)
+        (is_wanted || request.topics.is_none()) && topology.replicas_of(shard).contains(&host.me().id)
     };
     let describe = async |topic: &Topic| {
         let sizes = timeout_at(deadline, sizes_of(client, topic)).await.ok().and_then(Result::ok);
@@ -57,8 +54,9 @@ pub async fn describe(
             .with_name(TopicName(topic.name().to_owned().into()))
             .with_partitions(partitions.collect())
     };
-    let all = client.topics().await?;
+    let all = caller.broker.all_topics.get(client).await?;
     let listed = all.iter().filter(|topic| topic.shards().any(|shard| is_listed(topic, shard)));
+    listing::reserve(caller, asked, listed.clone().map(|it| 1 + it.shard_count() as usize).sum()).await?;
     let topics = stream::iter(listed).map(&describe).buffered(CONCURRENT_TOPICS).collect().await;
     let disk = host.report().await.context("the node has stopped")?.disk;
     let folder = DescribeLogDirsResult::default()

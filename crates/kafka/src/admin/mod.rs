@@ -41,7 +41,7 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
         ApiKey::DescribeConfigs => request
             .answer(&describe_configs::describe(caller, client, &region().await?, request.decode()?).await),
         ApiKey::ListConfigResources => {
-            request.answer(&describe_configs::list(client, request.decode()?, request.version()).await?)
+            request.answer(&describe_configs::list(caller, client, request).await?)
         }
         ApiKey::AlterConfigs => {
             request.answer(&alter_configs::replace(caller, client, &region().await?, request.decode()?).await)
@@ -49,9 +49,7 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
         ApiKey::IncrementalAlterConfigs => {
             request.answer(&alter_configs::alter(caller, client, &region().await?, request.decode()?).await)
         }
-        ApiKey::DescribeLogDirs => {
-            request.answer(&log_dirs::describe(caller, client, request.decode()?).await?)
-        }
+        ApiKey::DescribeLogDirs => request.answer(&log_dirs::describe(caller, client, request).await?),
         ApiKey::AlterReplicaLogDirs => request.answer(&log_dirs::alter(request.decode()?)),
         ApiKey::DescribeAcls => request.answer(&absent::describe_acls(request.decode()?)),
         ApiKey::CreateAcls => request.answer(&absent::create_acls(request.decode()?)),

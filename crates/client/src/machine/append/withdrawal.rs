@@ -52,6 +52,10 @@ impl Contact {
             self.lost_at = Some(now);
         }
     }
+
+    pub fn was_lost_within(&self, now: Time, time: Duration) -> bool {
+        self.lost_at.is_some_and(|at| now - at <= time)
+    }
 }
 
 /// Whether anybody awaits a session's append that has this deadline. An application's own is always awaited.
