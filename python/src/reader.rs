@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -113,11 +112,7 @@ impl State {
             *waiting = polled.is_pending().then(|| context.waker().clone());
             ready!(polled);
             self.before = reader.bookmark();
-            let outcome = match batch {
-                true => reader.next_batch().now_or_never(),
-                false => reader.next().now_or_never().map(|next| Some(next?.map(|entry| vec![entry]))),
-            };
-            self.handout = Handout::new(outcome.expect("the reader has output"), client)?;
+            self.handout = Handout::new(reader.take_output(if batch { usize::MAX } else { 1 }), client)?;
         }
         Poll::Ready(self.handout.give(if batch { usize::MAX } else { 1 }).map_err(error::from_read))
     }

@@ -1,12 +1,15 @@
 //! `sennit erase`: takes entries off every region's disks, and out of its bucket.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use clap::Args;
+use futures::future::join_all;
+use sennit::status::RegionStatus;
 use sennit::{Client, Copies, Session, ShardSet, Status, TopicError};
-use tokio::time::sleep;
+use sennit_wire::Erasure;
+use tokio::time::{sleep, timeout};
 
 use crate::bookmark::load;
 use crate::exit::Exit;
@@ -14,6 +17,9 @@ use crate::progress::Progress;
 use crate::shards::Shards;
 use crate::status::{POLL_EVERY, parse_seconds};
 use crate::target::Target;
+
+/// A region that is down must not hold up `--wait` for the client's whole timeout.
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(
@@ -31,7 +37,7 @@ pub struct Erase {
     yes: bool,
     /// Wait up to this long for the bytes to be gone, and fail if they are not
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "yes")]
-    wait: Option<std::time::Duration>,
+    wait: Option<Duration>,
 }
 
 impl Erase {
@@ -52,20 +58,24 @@ impl Erase {
         if !self.yes {
             return Err(Exit::usage("nothing was erased; add --yes to go ahead"));
         }
-        if let Some(before) = &before {
-            session.erase(sets, before).await?;
-        }
-        for name in names {
-            client.erase_topic(name).await?;
-        }
+        let order = match &before {
+            Some(before) => session.erase_shards(sets, before).await?,
+            None => client.erase_topics(names).await?,
+        };
         let Some(wait) = self.wait else {
             eprintln!("ordered; `sennit status` says when the bytes are gone");
             return Ok(());
         };
         let (start, mut progress, clients) = (Instant::now(), Progress::start(), target.start_all()?);
         loop {
-            let erasure = Status::gather(&clients).await.erasure;
-            match erasure {
+            let mut status = Status::gather(&clients).await;
+            if status.erasure.as_ref().is_none_or(|it| it.waits.is_empty()) {
+                let waits = regions_without(&order, &clients, &status).await?;
+                if let Some(erasure) = &mut status.erasure {
+                    erasure.waits = waits;
+                }
+            }
+            match status.erasure {
                 Some(erasure) if erasure.waits.is_empty() => {
                     println!("{erasure}");
                     return Ok(());
@@ -78,6 +88,25 @@ impl Erase {
             sleep(POLL_EVERY).await;
         }
     }
+}
+
+/// Status speaks only of the orders that the regions have, so each living one is asked about this very order. It gives a wait for each
+/// that lacks it, and fails if all do.
+async fn regions_without(
+    order: &Erasure,
+    clients: &[Client],
+    status: &Status,
+) -> anyhow::Result<Vec<String>> {
+    let living = clients.iter().zip(&status.regions).filter(|(_, region)| !region.retired);
+    let ask = async |(client, region): (&Client, &RegionStatus)| {
+        (region.name.clone(), timeout(ASK_TIMEOUT, client.has_erasure(order)).await.ok().and_then(Result::ok))
+    };
+    let answers = join_all(living.map(ask)).await;
+    if answers.iter().all(|(_, has_order)| *has_order == Some(false)) {
+        bail!("no living region has the order, which was lost in a retirement or an overrule; give it again");
+    }
+    let lacking = answers.into_iter().filter(|(_, has_order)| *has_order != Some(true));
+    Ok(lacking.map(|(name, _)| format!("{name} to say that it has this order")).collect())
 }
 
 /// A topic that is deleted can be erased, but not read.
@@ -100,11 +129,17 @@ async fn print_copies(
     sets: &[ShardSet],
     before: Option<&sennit::Bookmark>,
 ) -> anyhow::Result<()> {
-    let Copies { shards, groups, snapshots } = session.find_copies(sets.to_vec(), before).await?;
+    let Copies { shards, lacks_shards, groups, snapshots } =
+        session.find_copies(sets.to_vec(), before).await?;
     let shards = shards.unwrap_or_else(|error| {
         println!("the entries cannot be read, so the other shards of atomic ones are unknown: {error}");
         Vec::new()
     });
+    if lacks_shards {
+        println!(
+            "some entries are trimmed, expired or deleted, so the other shards of atomic ones among them are unknown"
+        );
+    }
     for (what, names) in [
         ("atomic entries stay on these shards", shards),
         ("these groups may have written results", groups),

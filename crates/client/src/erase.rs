@@ -2,16 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{Bookmark, GROUP_PREFIX, KAFKA_GROUPS_TOPIC, SNAPSHOT_PREFIX, Shard, ShardSet};
+use futures::future::try_join_all;
+use sennit_wire::{
+    Bookmark, Erasure, GROUP_PREFIX, KAFKA_GROUPS_TOPIC, PerOrigin, Request, Response, SNAPSHOT_PREFIX,
+    Shard, ShardSet, TopicId, has_shard,
+};
 
-use crate::machine::{EraseShards, EraseTopic, FindTopics};
-use crate::{BadTopic, Client, ReadError, Session, Start, TopicError, TrimError, Until};
+use crate::machine::{AskAboutErasure, AwaitPlaces, FindLastTopic, FindTopics, Follow, Sleep, TRIM_LEASE};
+use crate::{BadTopic, Client, ReadError, Session, Start, Topic, TopicError, TrimError, Until};
 
 /// Where the log may have other copies of some entries, by name. An erasure of those entries leaves these.
 #[derive(Debug)]
 pub struct Copies {
     /// The other shards of those that are atomic. It is an error if the entries could not be read.
     pub shards: Result<Vec<String>, ReadError>,
+    /// Some of the entries are trimmed, expired or in a deleted topic, so their other shards are not among those.
+    pub lacks_shards: bool,
     /// The consumer groups that have read them, and so may have written results. If Kafka has any groups, the name of
     /// their topic stands for them all.
     pub groups: Vec<String>,
@@ -20,31 +26,91 @@ pub struct Copies {
 }
 
 impl Client {
+    /// Waits until no reader gives entries that were trimmed before this call. That is one [lease](TRIM_LEASE) for a reader, one for
+    /// a gateway's own buffer behind it, and one for the trim to reach the replicas.
+    #[doc(hidden)]
+    pub async fn outwait_read_ahead(&self) {
+        self.shared().run(Sleep::new(3 * TRIM_LEASE)).await
+    }
+
     /// Deletes a topic, and has every region take its entries off its disks and out of its bucket, with those of any deleted topic
     /// that had the name. It needs the grant to erase the topic, and cannot be undone.
     ///
     /// It returns once this region's readers no longer get the entries. [`Status::erasure`](crate::Status::erasure) says when the
-    /// bytes are gone.
+    /// bytes are gone. If the name's last topic is deleted already, every other region must first answer, since it may have made another.
     pub async fn erase_topic(&self, name: &str) -> Result<(), TopicError> {
-        if name == KAFKA_GROUPS_TOPIC {
+        self.erase_topics(&[name.into()]).await.map(drop)
+    }
+
+    /// Like [`Self::erase_topic`], in one order, so that a refusal erases none of them. It gives the order.
+    #[doc(hidden)]
+    pub async fn erase_topics(&self, names: &[String]) -> Result<Erasure, TopicError> {
+        if names.iter().any(|name| name == KAFKA_GROUPS_TOPIC) {
             return Err(BadTopic::Permanent.into());
         }
-        self.shared().run(EraseTopic::new(name)).await
+        let find = || try_join_all(names.iter().map(|name| self.shared().run(FindLastTopic::new(name))));
+        let mut last = find().await?;
+        // Another region can have made the next topic of a name only if this one has deleted the last (K3).
+        if last.iter().any(Topic::is_deleted) {
+            self.hear_from_regions().await?;
+            last = find().await?;
+        }
+        let mut order = Erasure::default();
+        for topic in last {
+            let first = TopicId::of(topic.name())?;
+            order
+                .topics
+                .extend((0..=topic.incarnation()).map(|it| (first.incarnation(it), PerOrigin::default())));
+        }
+        self.order_erasure(order).await
+    }
+
+    async fn order_erasure(&self, order: Erasure) -> Result<Erasure, TopicError> {
+        self.shared().run(AskAboutErasure::new(&order, |id, erasure| Request::Erase { id, erasure })).await?;
+        self.outwait_read_ahead().await;
+        Ok(order)
+    }
+
+    /// Whether this region has the order. It lacks one that was lost with another region, or in an overrule.
+    #[doc(hidden)]
+    pub async fn has_erasure(&self, order: &Erasure) -> Result<bool, TopicError> {
+        let ask = AskAboutErasure::new(order, |id, erasure| Request::FindErasure { id, erasure });
+        let answers = self.shared().run(ask).await?;
+        Ok(answers.iter().all(|it| matches!(it, Response::ErasureFound { is_ordered: true, .. })))
     }
 }
 
 impl Session {
     /// Like [`Client::erase_topic`], for all that a bookmark's reader had of some shards. Readers are told as after
-    /// [a trim](Self::trim), but **in every region**, and no offset moves.
+    /// [a trim](Self::trim), but **in every region**, and no offset moves. It first waits until this region has all that the bookmark
+    /// has passed.
     pub async fn erase(
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         before: &Bookmark,
     ) -> Result<(), TrimError> {
-        let sets = self.client().for_trim(shards.into_iter().map(Into::into).collect()).await?;
-        let shards =
-            ShardSet::all_known_shards(sets).filter(|_| !before.is_by_key()).ok_or(TrimError::ByKey)?;
-        self.client().shared().run(EraseShards::new(self.state(), shards, before)?).await
+        self.erase_shards(shards.into_iter().map(Into::into).collect(), before).await.map(drop)
+    }
+
+    /// Like [`Self::erase`]. It gives the order.
+    #[doc(hidden)]
+    pub async fn erase_shards(&self, sets: Vec<ShardSet>, before: &Bookmark) -> Result<Erasure, TrimError> {
+        let (client, mut shards) = (self.client(), Vec::new());
+        let known = ShardSet::all_known_shards(sets.clone()).filter(|_| !before.is_by_key());
+        order_for(known.ok_or(TrimError::ByKey)?, before)?;
+        client.shared().run(Follow::bookmark(self.state(), before)).await.map_err(TrimError::Bookmark)?;
+        // What arrives in a wait may raise a topic.
+        let mut order = Erasure::default();
+        loop {
+            let present =
+                ShardSet::all_known_shards(client.for_trim(sets.clone()).await?).ok_or(TrimError::ByKey)?;
+            if present == shards {
+                return client.order_erasure(order).await.map_err(|error| client.as_trim_error(error));
+            }
+            shards = present;
+            let arrival = AwaitPlaces::new(order_for(shards.clone(), before)?);
+            order = client.shared().run(arrival).await.map_err(TrimError::Bookmark)?;
+        }
     }
 
     /// Reads what this region has left of these shards, up to the bookmark if there is one, to find their [`Copies`].
@@ -67,23 +133,30 @@ impl Session {
             Some(topic) => Some(format!("{}/{}", topic.name(), shard.number())),
             None => shard.topic().is_none().then(|| shard.to_string()),
         };
-        let shards = self.other_shards(sets, &ranges, before).await;
+        let is_recreated = |topic: &Topic| {
+            topic.incarnation() > 0 && sets.iter().any(|it| it.range().0.topic() == Some(topic.id()))
+        };
+        let mut lacks_shards = before.is_none() && topics.iter().any(is_recreated);
+        let mut shards = self.other_shards(&sets, Start::Beginning, before).await;
+        if matches!(shards, Err(ReadError::Trimmed { .. } | ReadError::Holes { .. })) {
+            (shards, lacks_shards) = (self.other_shards(&sets, Start::Remains, before).await, true);
+        }
         let shards = shards
             .map(|it| it.into_iter().map(|it| name(it).unwrap_or("a deleted topic's".into())).collect());
-        Ok(Copies { shards, groups, snapshots })
+        Ok(Copies { shards, lacks_shards, groups, snapshots })
     }
 
     async fn other_shards(
         &self,
-        sets: Vec<ShardSet>,
-        ranges: &[(Shard, Shard)],
+        sets: &[ShardSet],
+        start: Start,
         before: Option<&Bookmark>,
     ) -> Result<BTreeSet<Shard>, ReadError> {
-        let mut others = BTreeSet::new();
+        let (mut others, ranges) = (BTreeSet::new(), Vec::from_iter(sets.iter().map(|it| it.range())));
         if sets.is_empty() {
             return Ok(others);
         }
-        let mut reader = self.read(sets, Start::Remains, Until::End).await?;
+        let mut reader = self.read(sets.to_vec(), start, Until::End).await?;
         while let Some(entry) = reader.next().await.transpose()? {
             let is_erased = |shard: &Shard| {
                 ranges.iter().any(|(first, last)| (first..=last).contains(&shard))
@@ -95,4 +168,11 @@ impl Session {
         }
         Ok(others)
     }
+}
+
+fn order_for(shards: Vec<Shard>, before: &Bookmark) -> Result<Erasure, TrimError> {
+    let parts = before.parts();
+    let place = |shard| Some((shard, parts.iter().find(|part| has_shard(&part.shards, shard))?.place()));
+    let shards = shards.into_iter().map(place).collect::<Option<_>>().ok_or(TrimError::OtherShards)?;
+    Some(Erasure { shards, ..Erasure::default() }).filter(|it| !it.is_empty()).ok_or(TrimError::NoShards)
 }

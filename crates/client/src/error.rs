@@ -585,6 +585,11 @@ pub enum TopicError {
     Collision(String),
     #[error("the bookmark names a topic or a shard that this region has yet to hear of; try again")]
     NotYetHere,
+    #[error(
+        "{0} has not answered, and may have made another topic of that name, so nothing was erased; try again once it is in \
+         reach, or retired"
+    )]
+    Unheard(String),
     #[error("the catalogue of topics did not answer in time; try again, or see `sennit status`")]
     Unavailable,
     #[error(transparent)]
@@ -596,7 +601,10 @@ pub enum TopicError {
 impl TopicError {
     /// Whether the cause passes. A creation that timed out may have happened, and is safe to repeat.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NotYetHere | Self::Unavailable | Self::Refused(Refusal::DiskFull))
+        matches!(
+            self,
+            Self::NotYetHere | Self::Unheard(_) | Self::Unavailable | Self::Refused(Refusal::DiskFull)
+        )
     }
 }
 

@@ -21,7 +21,8 @@ pub struct Application {
 impl Application {
     pub fn new(cluster: Arc<Cluster>, origin: Origin, started: SystemTime) -> Self {
         // This machine only holds the place of the simulator's, between polls.
-        let shared = Shared::new(machine::ClientCore::new(cluster.clone(), origin, Tuning::default(), 0));
+        let mut shared = Shared::new(machine::ClientCore::new(cluster.clone(), origin, Tuning::default(), 0));
+        shared.is_simulated = true;
         shared.state.lock().simulation =
             Some(Simulation { now: Time::default(), started, spawned: Vec::new(), abroad: Vec::new() });
         Self { client: Client::new(Arc::new(shared), cluster, origin, None), tasks: FuturesUnordered::new() }

@@ -9,8 +9,8 @@ use sennit_wire::{
 };
 
 use crate::machine::{
-    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, Destination, FindTopics, Follow, ResizeTopic,
-    SwapSettings,
+    AwaitTopic, ChangeTopic, Chooser, CreateTopic, DeleteTopic, Destination, FindTopics, Follow,
+    HearFromRegions, MarkCatalogue, ResizeTopic, SwapSettings,
 };
 use crate::{
     AppendError, BadConditions, BadEntry, Client, Conditions, ReadError, Refused, Topic, TopicError,
@@ -114,11 +114,24 @@ impl Client {
     }
 
     pub(crate) async fn for_trim(&self, sets: Vec<ShardSet>) -> Result<Vec<ShardSet>, TrimError> {
-        self.with_present_counts(sets).await.map_err(|error| match error {
+        self.with_present_counts(sets).await.map_err(|error| self.as_trim_error(error))
+    }
+
+    pub(crate) fn as_trim_error(&self, error: TopicError) -> TrimError {
+        match error {
             TopicError::Outage(outage) => TrimError::Outage(outage),
             TopicError::Refused(refusal) => refusal.into(),
             _ => TrimError::Unavailable(self.cluster().layout().epoch_lane()),
-        })
+        }
+    }
+
+    /// Waits until this region has all that the other living ones had written before the call. It needs a grant to trim or erase.
+    pub(crate) async fn hear_from_regions(&self) -> Result<(), TopicError> {
+        if self.shared().with(|state, _| state.machine.origins()) == 1 {
+            return Ok(());
+        }
+        let epoch = self.shared().run(MarkCatalogue::default()).await?;
+        self.shared().run(HearFromRegions::new(Some(epoch), None)).await.map_err(TopicError::Unheard)
     }
 
     /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it, and asks no node until it hears that some topic is deleted or resized.

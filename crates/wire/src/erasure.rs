@@ -74,7 +74,10 @@ pub struct ErasureReport {
     pub waits: Vec<ErasureWait>,
     /// Its bucket keeps what is deleted, as an old version of the object.
     pub is_bucket_versioned: bool,
+    /// As its settings had them.
     pub former_buckets: Vec<String>,
+    /// The name of its own folder in its present bucket.
+    pub folder: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]

@@ -102,6 +102,8 @@ pub enum Request {
         id: u64,
         stream: Stream,
         selection: Selection,
+        /// It leaves out what retention has taken.
+        only_trims: bool,
     },
     /// To the epoch lane's head: changes the region's settings, if these are their next revision. Either way the answer
     /// has the present ones. So a request that was long delayed cannot undo a later one.
@@ -165,6 +167,16 @@ pub enum Request {
     Erase {
         id: u64,
         erasure: Box<crate::Erasure>,
+    },
+    /// To the epoch lane's head: asks whether the region has committed this order. Answered by [`Response::ErasureFound`].
+    FindErasure {
+        id: u64,
+        erasure: Box<crate::Erasure>,
+    },
+    /// To the epoch lane's head: logs an entry that says nothing, so that the other regions have something to answer. Answered by
+    /// [`Response::Trimmed`] once that is committed.
+    MarkCatalogue {
+        id: u64,
     },
 }
 
@@ -346,6 +358,10 @@ pub enum Response {
         lane: Lane,
         id: AppendId,
         lag_ms: u16,
+    },
+    ErasureFound {
+        id: u64,
+        is_ordered: bool,
     },
 }
 

@@ -94,6 +94,7 @@ impl Samples {
                 id: 1,
                 stream: sennit_wire::Stream { lane, origin: sennit_wire::Origin(0) },
                 selection: sennit_wire::Selection::All,
+                only_trims: false,
             },
         );
         self.value("context", &user.session.context());

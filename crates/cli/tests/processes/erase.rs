@@ -51,6 +51,9 @@ async fn erase_under_kills_and_a_split(bucket: &Path, adjust: impl FnOnce(&mut P
     until("the nodes to know the token", async || run(&eraser, "status", "").await.status == Some(0)).await;
     run(&eraser, "erase --topic ann,ledger", "").await.fails(2, "add --yes");
     run(&eraser, "erase --topic ledger --yes", "").await.fails(1, "does not grant");
+    // BUG-5107.
+    run(&eraser, "erase --topic ann,ledger --yes", "").await.fails(1, "does not grant");
+    run(&admin, "read --topic ann", "").await.succeeds();
     run(&eraser, "erase --shard people/0 --yes", "").await.fails(2, "--before");
     rig.split(EAST, CENTRAL);
     let said = run(&eraser, "erase --topic ann --yes --wait 2", "").await;

@@ -44,6 +44,8 @@ struct Owner {
     came_nearer: Time,
     /// When a node last said that a quota was holding back one of its pages.
     throttled: Time,
+    /// When a question about cutoffs was last answered.
+    cutoffs_came: Time,
 }
 
 impl Owner {
@@ -203,6 +205,11 @@ impl Calls {
         mailbox
     }
 
+    /// It does nothing if the mailbox is open.
+    pub fn reopen(&mut self, mailbox: Mailbox) {
+        self.owners.entry(mailbox).or_default();
+    }
+
     pub fn close(&mut self, mailbox: Mailbox, view: &mut View) {
         self.cancel_all(mailbox, view);
         self.clear_alarm(mailbox);
@@ -334,6 +341,11 @@ impl Calls {
         self.calls.get_mut(&id)?.read_stream.answers.pop_front()
     }
 
+    /// Whether the call has neither ended nor been cancelled.
+    pub fn has(&self, id: CallId) -> bool {
+        self.calls.contains_key(&id)
+    }
+
     /// How many calls and cursors the client has.
     pub fn count(&self) -> usize {
         self.calls.len()
@@ -410,7 +422,11 @@ impl Calls {
             (Some(Request::Report { .. }), Response::Report { .. })
             | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::SetSettings { .. } | Request::MarkBucket { .. }), Response::Settings { .. })
-            | (Some(Request::Trim { .. } | Request::Erase { .. }), Response::Trimmed { .. })
+            | (
+                Some(Request::Trim { .. } | Request::Erase { .. } | Request::MarkCatalogue { .. }),
+                Response::Trimmed { .. },
+            )
+            | (Some(Request::FindErasure { .. }), Response::ErasureFound { .. })
             | (Some(Request::Clocks { .. }), Response::Clocks { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Count { .. }), Response::Counts { .. })
@@ -487,6 +503,16 @@ impl Calls {
 
     pub fn came_nearer(&self, mailbox: Mailbox) -> Time {
         self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.came_nearer.max(owner.throttled))
+    }
+
+    pub fn record_cutoffs(&mut self, now: Time, id: u64) {
+        if let Some(call) = self.calls.get(&CallId(id)).filter(|call| call.request.is_some()) {
+            self.owners.entry(call.mailbox).and_modify(|owner| owner.cutoffs_came = now);
+        }
+    }
+
+    pub fn cutoffs_came(&self, mailbox: Mailbox) -> Time {
+        self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.cutoffs_came)
     }
 
     pub fn last_throttled(&self, mailbox: Mailbox) -> Time {
@@ -600,7 +626,7 @@ impl Calls {
         }
         if now >= self.timers.next() {
             if view.is_shut_out() {
-                self.forbid_all(view);
+                self.forbid_all(now, view);
             }
             for id in self.timers.take_due(now, &mut self.calls) {
                 let call = self.calls.get_mut(&id).expect("it was just found");
@@ -624,13 +650,18 @@ impl Calls {
         }
     }
 
-    fn forbid_all(&mut self, view: &mut View) {
+    fn forbid_all(&mut self, now: Time, view: &mut View) {
         for (CallId(id), call) in &mut self.calls {
             call.due = Time::NEVER;
             match call.request.take() {
                 Some(Request::Read(_)) => {
                     let answer = ReadAnswer::Forbidden;
-                    call.read_stream.answers.push_back(Answered { node: NodeId(0), answer, decoded: None });
+                    call.read_stream.answers.push_back(Answered {
+                        node: NodeId(0),
+                        arrived: now,
+                        answer,
+                        decoded: None,
+                    });
                 }
                 Some(_) => call.answer = Some(Response::Refused { id: *id, refusal: Refusal::Forbidden }),
                 None => {}

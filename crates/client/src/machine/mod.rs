@@ -69,7 +69,7 @@ pub(crate) use self::barrier::SeeEpoch;
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::entry::Entry;
-pub(crate) use self::erase::{EraseShards, EraseTopic};
+pub(crate) use self::erase::{AskAboutErasure, AwaitPlaces, FindLastTopic, MarkCatalogue};
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{
@@ -83,7 +83,7 @@ pub use self::operation::PendingOp;
 pub(crate) use self::operation::Sleep;
 pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
-pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};
+pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, TRIM_LEASE, Until};
 pub(crate) use self::read::{FindLandmark, Landmark, Passing, Salvage, SampleStamps, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::{HearFromRegions, is_retired};
@@ -257,6 +257,10 @@ impl ClientCore {
                 view.see(clock);
                 self.calls.answer(id, response, view);
             }
+            Response::Cutoffs { id, .. } => {
+                self.calls.record_cutoffs(now, id);
+                self.calls.answer(id, response, view);
+            }
             Response::Held { id, coordinator } => self.calls.record_hold(id, coordinator),
             Response::Lagging { lane, id, lag_ms } => {
                 self.appends.handle_lag(lane, id, Duration::from_millis(lag_ms.into()))
@@ -274,7 +278,7 @@ impl ClientCore {
             }
             Response::Read { id, answer: ReadAnswer::Queued } => self.calls.spread_or_wait(now, id, view),
             Response::Read { id, answer } => {
-                self.calls.answer_read(now, id, Answered { node: from, answer, decoded }, view)
+                self.calls.answer_read(now, id, Answered { node: from, arrived: now, answer, decoded }, view)
             }
             Response::Update(update) => {
                 let origins = view.origins;
@@ -294,8 +298,8 @@ impl ClientCore {
             | Response::Report { id, .. }
             | Response::AdminAck { id }
             | Response::Settings { id, .. }
-            | Response::Cutoffs { id, .. }
             | Response::Counts { id, .. }
+            | Response::ErasureFound { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Index, NodeId, Read, ReadAnswer, Stamp, Stream};
+use sennit_wire::{Index, NodeId, Read, ReadAnswer, Stamp, Stream, Time};
 
 use super::page::DecodedPage;
 
@@ -28,6 +28,7 @@ pub struct ReadStream {
 
 pub struct Answered {
     pub node: NodeId,
+    pub arrived: Time,
     pub answer: ReadAnswer,
     /// A page's entries, if they were decoded as it arrived.
     pub decoded: Option<DecodedPage>,

@@ -299,9 +299,6 @@ impl Operation for FindTrimmed {
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
-        let awaited = self.find.calls.iter().find(|(_, call)| call.is_some());
-        Err(ReadError::Unavailable(
-            awaited.map_or(ctx.view.layout.epoch_lane(), |((stream, _), _)| stream.lane),
-        ))
+        Err(ReadError::Unavailable(self.find.awaited().unwrap_or(ctx.view.layout.epoch_lane())))
     }
 }

@@ -1,13 +1,13 @@
 //! How far the cluster has got with `sennit erase`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use sennit_wire::{ErasureReport, ErasureWait};
 use serde::Serialize;
 
 use super::region::RegionReports;
-use super::{MAX_LINES, Status};
+use super::{MAX_LINES, Status, former_buckets};
 use crate::machine::region_name;
 
 /// No server can tell what an application has made of its entries.
@@ -32,6 +32,11 @@ pub(super) fn describe(living: &[&RegionReports], status: &Status) -> Option<Era
     let digests = BTreeSet::from_iter(reports.iter().flatten().map(|it| it.digest));
     digests.iter().find(|digest| **digest != 0)?;
     let mut erasure = ErasureStatus::default();
+    let unasked = unasked_regions(living);
+    erasure.unreachable = former_buckets::describe(living, unasked.is_empty());
+    erasure
+        .waits
+        .extend(unasked.iter().map(|name| format!("{name} to be asked; use a cluster file that has it")));
     if digests.len() > 1 {
         erasure
             .waits
@@ -39,7 +44,7 @@ pub(super) fn describe(living: &[&RegionReports], status: &Status) -> Option<Era
     }
     for (region, report) in living.iter().zip(&reports) {
         let name = &region.name;
-        let Some(ErasureReport { purge, waits, is_bucket_versioned, former_buckets, .. }) = report else {
+        let Some(ErasureReport { purge, waits, is_bucket_versioned, .. }) = report else {
             erasure.waits.push(format!("{name} to say how far it has got"));
             continue;
         };
@@ -48,8 +53,7 @@ pub(super) fn describe(living: &[&RegionReports], status: &Status) -> Option<Era
         erasure.waits.extend(waits.iter().copied().chain(unheard).map(|wait| describe_wait(region, wait)));
         let versions = is_bucket_versioned
             .then(|| format!("the old versions of objects, and any locked ones, in {name}'s bucket"));
-        let former = former_buckets.iter().map(|it| format!("the former bucket {it}"));
-        erasure.unreachable.extend(versions.into_iter().chain(former));
+        erasure.unreachable.extend(versions);
     }
     let retired = status.regions.iter().filter(|it| it.retired);
     let forgotten = status.nodes.iter().filter(|it| it.forgotten);
@@ -67,6 +71,17 @@ pub(super) fn describe(living: &[&RegionReports], status: &Status) -> Option<Era
             .extend(most.unfinished.iter().cloned().chain((more > 0).then(|| format!("{more} more"))));
     }
     Some(erasure)
+}
+
+/// The regions that are living by the nodes' own lists, and were not asked.
+fn unasked_regions(asked: &[&RegionReports]) -> Vec<String> {
+    let mut unasked = BTreeMap::new();
+    for region in asked {
+        let known = region.reports().flat_map(|it| &it.regions).filter(|it| it.met);
+        unasked.extend(known.map(|it| (it.origin, region)));
+    }
+    unasked.retain(|origin, _| asked.iter().all(|it| it.origin != *origin && !it.has_retired(*origin)));
+    unasked.into_iter().map(|(origin, region)| region.region_name(origin)).collect()
 }
 
 fn describe_wait(region: &RegionReports, wait: ErasureWait) -> String {

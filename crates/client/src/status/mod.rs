@@ -2,6 +2,7 @@
 
 mod display;
 mod erasure;
+mod former_buckets;
 mod growth;
 mod holdup;
 mod lag;

@@ -283,7 +283,7 @@ impl Log {
         let losses = self.state().losses().clone();
         let records = self.state().snapshot(self.max_record_bytes());
         self.append(records, Conditions::new().guard(TAG).unless_changed(&read)).await?;
-        self.session.trim([self.shard], &read).await.context("cannot trim behind a snapshot")?;
+        self.session.commit_trim([self.shard], &read).await.context("cannot trim behind a snapshot")?;
         let mut progress = self.progress.lock();
         progress.replay_bytes -= replaced_bytes;
         progress.oldest = Some(began_at);

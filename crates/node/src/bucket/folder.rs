@@ -42,6 +42,15 @@ impl FolderBucket {
         parents.iter().rev().try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
+    /// It syncs the folder even if the file is gone, since an earlier attempt may have got no further. Otherwise a power cut could
+    /// bring an erased object back.
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let file = self.root.join(path);
+        ignoring(io::ErrorKind::NotFound, fs::remove_file(&file))?;
+        let folder = File::open(file.parent().unwrap_or(&self.root));
+        ignoring(io::ErrorKind::NotFound, folder.and_then(|it| it.sync_all()))
+    }
+
     fn read(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Vec<u8>> {
         let Some(range) = range else { return fs::read(self.root.join(path)) };
         let mut bytes = vec![0; (range.end - range.start) as usize];
@@ -65,7 +74,7 @@ impl Bucket for FolderBucket {
     }
 
     fn delete(&self, path: &str) -> io::Result<()> {
-        self.explain(path, ignoring(io::ErrorKind::NotFound, fs::remove_file(self.root.join(path))))
+        self.explain(path, self.remove(path))
     }
 
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {

@@ -201,10 +201,20 @@ impl Bucket for S3Bucket {
         Ok(names)
     }
 
-    /// S3 names an object's version only in a bucket that has had versioning, which Object Lock needs too.
+    /// S3 names an object's version only in a bucket that has had versioning, which Object Lock needs too. Some servers name none for an
+    /// object that is older than that, so it also asks about a new one.
     fn keeps_versions(&self, path: &str) -> io::Result<bool> {
-        let object = self.wait(async |store| store.head(&path.into()).await)?;
-        Ok(object.version.is_some_and(|it| !it.is_empty()))
+        let has_version = |path: &str| {
+            let object = self.wait(async |store| store.head(&path.into()).await)?;
+            Ok(object.version.is_some_and(|it| !it.is_empty()))
+        };
+        if has_version(path)? {
+            return Ok(true);
+        }
+        let probe = format!("{path}.{:016x}", fastrand::u64(..));
+        self.put(&probe, Bytes::new())?;
+        let answer = has_version(&probe);
+        self.delete(&probe).and(answer)
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
@@ -312,6 +322,15 @@ mod tests {
     fn a_bucket_that_names_an_objects_version_keeps_versions() {
         assert!(bucket_on("", |_| "200 OK\r\nx-amz-version-id: null").keeps_versions("a").unwrap());
         assert!(!bucket_on("", |_| "200 OK").keeps_versions("a").unwrap());
+    }
+
+    /// BUG-5106.
+    #[test]
+    fn so_does_one_that_names_only_those_of_new_objects() {
+        let status = |head: &str| {
+            if head.starts_with("HEAD /log/a.") { "200 OK\r\nx-amz-version-id: 7" } else { "200 OK" }
+        };
+        assert!(bucket_on("", status).keeps_versions("a").unwrap());
     }
 
     /// BUG-3344.

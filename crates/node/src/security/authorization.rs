@@ -64,7 +64,7 @@ impl Permissions<'_> {
             Request::Count { shards, .. } if shards.iter().all(|shard| self.0.grants.may_append(*shard)) => {
                 None
             }
-            Request::Cutoffs { id, stream, selection } => {
+            Request::Cutoffs { id, stream, selection, .. } => {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
             // A trim counts, to learn how far it may erase.
@@ -106,7 +106,10 @@ impl Permissions<'_> {
                 };
                 (granted.is_empty() || !shards.all(may_trim)).then(|| refused(id))
             }
-            Request::Erase { id, erasure } => {
+            Request::MarkCatalogue { id } => {
+                (self.0.grants.erase.is_empty() && self.0.grants.trimmable().is_empty()).then(|| refused(id))
+            }
+            Request::Erase { id, erasure } | Request::FindErasure { id, erasure } => {
                 let granted = &self.0.grants.erase;
                 let may_erase = !granted.is_empty()
                     && erasure.topics.keys().all(|topic| granted.contains_topic(*topic))

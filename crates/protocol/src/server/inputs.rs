@@ -250,6 +250,7 @@ impl Server {
             | Request::ResizeTopic { .. }
             | Request::LoosenKeys { .. }
             | Request::Erase { .. }
+            | Request::MarkCatalogue { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: ctx.setup.layout.epoch_lane() })
@@ -335,7 +336,7 @@ impl Server {
                 let response = self.counter.count(ctx, &mut self.replicas, id, stream, &shards, at);
                 ctx.respond(from, response);
             }
-            Request::Cutoffs { id, stream, selection } => {
+            Request::Cutoffs { id, stream, selection, only_trims } => {
                 let replica = self.replicas.get(usize::from(stream.lane.0));
                 let response = if !selection.fits(ctx.setup.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
@@ -347,7 +348,7 @@ impl Server {
                         missed: replica
                             .map(|it| missed_of(&it.log().state, stream, &selection))
                             .unwrap_or_default(),
-                        cutoffs: cutoffs_of(ctx, stream, selection),
+                        cutoffs: cutoffs_of(ctx, stream, selection, only_trims),
                         expired: expired.into(),
                         last_dropped: match ctx.setup.cluster.region(stream.origin) {
                             Some(_) => ctx.store.trim(stream).through.into(),
@@ -373,6 +374,12 @@ impl Server {
             Request::Erase { id, erasure } => {
                 let lane = epoch_lane_mut(ctx, &mut self.replicas);
                 self.eraser.handle_order(ctx, lane, from, id, *erasure)
+            }
+            Request::FindErasure { id, erasure } => {
+                Eraser::handle_query(ctx, epoch_lane(ctx, &self.replicas), from, id, *erasure)
+            }
+            Request::MarkCatalogue { id } => {
+                Eraser::handle_mark(ctx, epoch_lane_mut(ctx, &mut self.replicas), from, id)
             }
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.setup.layout.epoch_lane();
@@ -513,6 +520,7 @@ fn lane_changed_by(request: &Request, epoch_lane: Lane) -> Option<Lane> {
         | Request::Verify { .. }
         | Request::Topics { .. }
         | Request::Cutoffs { .. }
+        | Request::FindErasure { .. }
         | Request::Count { .. }
         | Request::Clocks { .. } => None,
         _ => Some(epoch_lane),

@@ -93,8 +93,12 @@ impl ErasureEntry {
         Some(Self(Wire::from_bytes(erasure.to_vec().into()).expect("only valid erasures are logged")))
     }
 
+    pub fn of(part: &Erasure) -> Bytes {
+        [Self::PREFIX, &part.to_bytes()].concat().into()
+    }
+
     pub fn all_of(erasure: &Erasure) -> impl Iterator<Item = Bytes> + use<> {
-        erasure.parts().into_iter().map(|part| [Self::PREFIX, &part.to_bytes()].concat().into())
+        erasure.parts().into_iter().map(|part| Self::of(&part))
     }
 }
 

@@ -135,7 +135,9 @@ impl Store {
                 return Some(self.complete(&query, answer));
             }
             ReadPlan::Read { .. } if is_busy => return Some(Answer::Missing),
-            ReadPlan::Bundle(records) if is_busy => return Some(Answer::Records(records)),
+            ReadPlan::Bundle(records) if is_busy => {
+                return Some(self.complete(&query, Answer::Records(records)));
+            }
             ReadPlan::Read { spans, after_gap } => (spans, after_gap, Vec::new()),
             ReadPlan::Bundle(records) => {
                 reached!("a backlog was bundled from memory");
@@ -260,6 +262,8 @@ impl Store {
             if query.seek.is_reached_by(&log.trim.through) {
                 page.trimmed_deps = Some(log.trim.through.deps);
             }
+        } else if let Answer::Records(records) = &mut answer {
+            self.blank_erased(records);
         }
         answer
     }

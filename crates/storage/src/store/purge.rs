@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use sennit_wire::{Erasure, PerOrigin, Record, Stamp, Wire};
+use sennit_wire::{Epoch, Erasure, PerOrigin, Record, Stamp, Wire};
 
 use super::Store;
 use crate::Ticket;
@@ -110,6 +110,27 @@ impl Store {
         self.writer.put_meta_at(self.version, &MetaRecord::Purge(self.purge().clone(), last_old));
     }
 
+    /// Z4. Whole records go to other nodes and regions whatever the cutoffs, and may be from a cache that no purge has replaced.
+    /// These must be consecutive.
+    pub(super) fn blank_erased(&self, records: &mut [Record]) {
+        let Some(first) = records.first().filter(|_| self.purge().version != 0) else { return };
+        let stream = first.header().stream;
+        let before =
+            self.cached(stream, first.first_index() - 1).filter(|it| it.index() < first.first_index());
+        let mut closed = before.map_or(Epoch(0), |it| it.stream_state().closed);
+        for record in records {
+            // Live traffic is beyond the horizon, and so costs nothing more.
+            if closed > self.purger.horizon[stream.origin].epoch() {
+                return;
+            }
+            closed = record.stream_state().closed;
+            // A damaged chunk would be given a good checksum.
+            if self.purge().is_needed_by(record) && record.chunks().all(|chunk| chunk.is_intact()) {
+                *record = self.purge().apply(record).expect("it has erased bytes");
+            }
+        }
+    }
+
     /// Whether the record may be from before some erasure. Live traffic is not, and so costs nothing more.
     fn may_be_erased(&self, record: &Record) -> bool {
         let stream = record.header().stream;
@@ -166,6 +187,8 @@ impl Store {
         if self.purger.stage == Stage::Replacing(last) {
             reached!("a disk was purged");
             self.purger.stage = Stage::Finished(last);
+            let durable = self.writer.durable;
+            self.catalog.streams.values_mut().for_each(|log| log.cache.shed_to(0, durable));
         }
     }
 }

@@ -3,7 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use sennit::{Bookmark, GroupOptions, ReadError, Retain, Session, Start, TrimError, Until};
+use sennit::{
+    Bookmark, GroupError, GroupOptions, ReadError, Retain, Session, Start, Status, Topic, TopicError,
+    TrimError, Until,
+};
 use sennit_checker::marks::mark;
 use sennit_sim::{BucketFault, Death, ObjectHarm, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stamp};
@@ -472,6 +475,198 @@ fn status_names_a_bucket_that_keeps_versions_and_a_former_one() {
         said.contains("the old versions") && said.contains(&format!("the former bucket {former}")),
         "{said}"
     );
+}
+
+/// BUG-5102.
+#[test]
+fn a_region_that_joins_after_an_erasure_never_has_its_bytes() {
+    let mut shape = shape(&[3, 3]);
+    shape.storage.has_bucket = false;
+    let mut world = fill(World::with_regions(1, shape, 1));
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    world.add_region();
+    world.nodes_of(EAST).into_iter().for_each(|node| world.introduce_regions(node));
+    for _ in 0..100 {
+        world.run_for(SECOND / 20);
+        assert_eq!(world.find_marks(PEOPLE), [""; 0]);
+    }
+    assert_eq!(survey(&mut world, WEST, "ledger").len(), LEDGER.len());
+}
+
+/// BUG-5103.
+#[test]
+fn a_name_that_a_region_may_have_made_again_in_a_split_is_erased_only_once_that_answers() {
+    let mut world = filled(&[3, 1]);
+    call(&mut world, EAST, async |session| session.client().delete_topic("people").await.unwrap());
+    world.run_for(3 * SECOND);
+    world.isolate(WEST);
+    call(&mut world, WEST, async |session| session.client().create_topic("people", 2).await.unwrap());
+    append(&mut world, WEST, "people", 24..28);
+    let refused = call(&mut world, EAST, async |session| session.client().erase_topic("people").await);
+    assert!(matches!(refused, Err(TopicError::Unheard(_))), "{refused:?}");
+    assert!(world.status().erasure.is_none());
+    world.mend_all();
+    erase_topic(&mut world, "people");
+    await_erasure(&mut world, 0..28);
+}
+
+/// BUG-5103. The order is given in a split, and the bookmark is from its other side.
+#[test]
+fn an_erasure_waits_for_all_that_its_bookmark_has_passed() {
+    for (is_raised, start) in [(true, Start::Beginning), (true, Start::End), (false, Start::End)] {
+        let mut world = filled(&[3, 1]);
+        world.isolate(WEST);
+        let bookmark = call(&mut world, WEST, async move |session| {
+            let (client, count) = (session.client(), if is_raised { 4 } else { 2 });
+            let people = client.resize_topic("people", count).await.unwrap();
+            for number in 24..28 {
+                session.append(people.shard(number % count).unwrap(), mark(number as usize)).await.unwrap();
+            }
+            let mut reader = session.read([&people], start, Until::End).await.unwrap();
+            while reader.next().await.transpose().unwrap().is_some() {}
+            reader.bookmark()
+        });
+        let process = world.new_process(EAST);
+        let session = process.client().session();
+        let outcome = world.spawn(&process, async move {
+            let people = session.client().topic("people").await.unwrap();
+            session.erase([&people], &bookmark).await
+        });
+        world.run_for(SECOND);
+        assert_eq!(outcome.take(), None);
+        world.mend_all();
+        world.run_for(5 * SECOND);
+        assert_eq!(outcome.take(), Some(Ok(())));
+        await_erasure(&mut world, 0..28);
+    }
+}
+
+/// Such a bookmark's bound is in an epoch that is empty, and that east need never admit.
+#[test]
+fn an_idle_regions_end_is_no_reason_to_wait() {
+    let mut world = filled(&[3, 1]);
+    world.run_for(5 * SECOND);
+    let end = end_of_people(&mut world, WEST);
+    erase_people_before(&mut world, EAST, end);
+    await_erasure(&mut world, PEOPLE);
+}
+
+/// BUG-5104.
+#[test]
+fn an_erasure_is_unfinished_while_a_living_region_was_not_asked() {
+    let mut world = filled(&[3, 1]);
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    let status = call(&mut world, EAST, async |session| Status::gather(&[session.client().clone()]).await);
+    let waits = status.erasure.unwrap().waits;
+    assert!(waits.len() == 1 && waits[0].contains("to be asked"), "{waits:?}");
+}
+
+/// BUG-5104.
+#[test]
+fn a_region_says_whether_it_has_an_order_though_others_have_finished() {
+    let mut world = filled(&[3, 1]);
+    let end = end_of_people(&mut world, WEST);
+    let kept = call(&mut world, EAST, async move |session| {
+        let people = session.client().topic("people").await.unwrap();
+        session.erase_shards(vec![(&people).into()], &end).await.unwrap()
+    });
+    await_erasure(&mut world, PEOPLE);
+    world.isolate(WEST);
+    let lost = call(&mut world, WEST, async |session| {
+        session.client().erase_topics(&["ledger".into()]).await.unwrap()
+    });
+    retire_west(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    call(&mut world, EAST, async move |session| {
+        assert_eq!(session.client().has_erasure(&kept).await, Ok(true));
+        assert_eq!(session.client().has_erasure(&lost).await, Ok(false));
+    });
+}
+
+/// BUG-5005.
+#[test]
+fn a_bucket_that_another_region_still_uses_is_not_called_former() {
+    let mut world = filled(&[3, 1]);
+    for (region, bucket) in [(EAST, "/shared"), (WEST, "/shared/"), (EAST, "/new")] {
+        world.change_settings(region, true, |it| it.bucket = Some(bucket.into())).unwrap();
+    }
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    let said = world.status().to_string();
+    assert!(said.contains("in /shared; keep it") && !said.contains("the former bucket /shared"), "{said}");
+}
+
+/// BUG-5107.
+#[test]
+fn copies_are_said_to_be_unknown_if_entries_cannot_be_read() {
+    let mut world = filled(&[3]);
+    call(&mut world, EAST, async |session| {
+        let (client, people) = (session.client(), session.client().topic("people").await.unwrap());
+        let lacks_shards =
+            async |topic: &Topic| session.find_copies(vec![topic.into()], None).await.unwrap().lacks_shards;
+        assert!(!lacks_shards(&people).await);
+        let end = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
+        session.trim([&people], &end).await.unwrap();
+        assert!(lacks_shards(&people).await);
+        client.delete_topic("people").await.unwrap();
+        assert!(lacks_shards(&client.create_topic("people", 2).await.unwrap()).await);
+    });
+}
+
+/// BUG-5101. Each has fetched every entry, and has given one. The first reader has even met its end.
+#[test]
+fn readers_and_members_give_nothing_that_they_fetched_before_a_trim_or_an_erasure() {
+    for is_erased in [false, true] {
+        let mut world = filled(&[3, 1]);
+        call(&mut world, EAST, async move |session| {
+            let people = session.client().topic("people").await.unwrap();
+            let end = session.read([&people], Start::End, Until::End).await.unwrap().bookmark();
+            let mut readers = Vec::new();
+            for until in [Until::End, Until::Forever] {
+                let mut reader = session.read([&people], Start::Beginning, until).await.unwrap();
+                reader.next().await.unwrap().unwrap();
+                readers.push(reader);
+            }
+            let mut member = session.join_group("mailer", &people, GroupOptions::default()).await.unwrap();
+            member.next_batch(1).await.unwrap().unwrap();
+            member.commit().await.unwrap();
+            match is_erased {
+                true => session.erase([&people], &end).await.unwrap(),
+                false => session.trim([&people], &end).await.unwrap(),
+            }
+            for mut reader in readers {
+                let next = reader.next().await;
+                assert!(matches!(next, Some(Err(ReadError::Trimmed { .. }))), "{next:?}");
+            }
+            let next = member.next_batch(1).await;
+            assert!(matches!(next, Some(Err(GroupError::Trimmed { .. }))), "{next:?}");
+        });
+    }
+}
+
+/// A reader that is slower than its lease loses nothing by a trim of what it has had. One from `oldest` that has given nothing moves on.
+#[test]
+fn a_trim_fails_no_reader_that_does_not_want_its_entries() {
+    let mut world = filled(&[3, 1]);
+    let all = Vec::from_iter(survey(&mut world, EAST, "people").into_iter().map(|it| it.0));
+    call(&mut world, EAST, async move |session| {
+        let people = session.client().topic("people").await.unwrap();
+        let mut slow = session.read([&people], Start::Beginning, Until::End).await.unwrap();
+        let mut oldest = session.read([&people], Start::Oldest, Until::End).await.unwrap();
+        std::future::poll_fn(|context| oldest.poll_output(context)).await;
+        for stamp in &all[..4] {
+            assert_eq!(slow.next().await.unwrap().unwrap().stamp, *stamp);
+            session.trim([&people], &slow.bookmark()).await.unwrap();
+        }
+        for mut reader in [slow, oldest] {
+            for stamp in &all[4..] {
+                assert_eq!(reader.next().await.unwrap().unwrap().stamp, *stamp);
+            }
+            assert!(reader.next().await.is_none());
+        }
+    });
 }
 
 #[test]

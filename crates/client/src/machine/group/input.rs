@@ -86,7 +86,7 @@ impl MemberCore {
         }
         let error = loop {
             let input = self.input.as_mut().expect("it was just opened");
-            if !input.reader.has_output() {
+            if !input.reader.has_output(now) {
                 input.admitted = None;
             }
             let fetched = input.reader.poll_output(client, now, waker).map_ok(drop);

@@ -62,9 +62,9 @@ impl LazyReader {
         let ReaderStage::Open(reader) = &mut self.stage else {
             unreachable!("the loop ends once it is open")
         };
-        while !reader.has_output() {
+        while !reader.has_output(now) {
             reader.merge();
-            if !reader.exchange(client, now) && !reader.has_output() {
+            if !reader.exchange(client, now) && !reader.has_output(now) {
                 client.wake_on_mail(reader.mailbox(), waker);
                 return Poll::Pending;
             }
@@ -93,8 +93,8 @@ impl LazyReader {
         Poll::Ready(reader.take_entry().transpose().map(|_| start))
     }
 
-    pub fn has_output(&self) -> bool {
-        matches!(&self.stage, ReaderStage::Open(reader) if reader.has_output())
+    pub fn has_output(&self, now: Time) -> bool {
+        matches!(&self.stage, ReaderStage::Open(reader) if reader.has_output(now))
     }
 
     /// See [`ReaderCore::take_up_to`]. It must have output.

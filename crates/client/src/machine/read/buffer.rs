@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Gap, Index, NodeId, Page, Selection, Shard, Stamp, Stream};
+use sennit_wire::{Epoch, Gap, Index, NodeId, Page, Selection, Shard, Stamp, Stream, Time};
 
 use crate::ReadError;
 use crate::machine::Entry;
@@ -42,6 +42,7 @@ impl Filter {
 pub struct PageOrigin {
     pub stream: Stream,
     pub node: NodeId,
+    pub arrived: Time,
     pub from: Index,
     pub through: (Index, Stamp),
     /// The last record that the cursor has taken whole, and its clock.
@@ -53,7 +54,7 @@ pub struct PageOrigin {
 impl PageOrigin {
     #[cold]
     fn blame(&self, entry: &Entry, slot: Option<Stamp>, filter: &Filter) -> ReadError {
-        let Self { stream: Stream { lane, origin }, node, from, through, taken, found_ahead } = self;
+        let Self { stream: Stream { lane, origin }, node, from, through, taken, found_ahead, .. } = self;
         let (stamp, shards) = (entry.stamp, entry.shards());
         ReadError::OutOfOrder(format!(
             "entry {stamp} on {shards:?}, slot {slot:?}; from node {node}, lane {lane}, origin {origin}, \
@@ -76,6 +77,8 @@ pub struct Buffer {
     undecoded: Vec<QueuedPage>,
     plain: VecDeque<Entry>,
     atomics: VecDeque<Entry>,
+    /// When each decoded page came, and its highest entry.
+    arrivals: VecDeque<(Time, Stamp)>,
     bytes: usize,
     /// Each shard that has lost an entry which the reader wanted, with its cutoff.
     pub trimmed: BTreeMap<Shard, Stamp>,
@@ -138,6 +141,13 @@ impl Buffer {
         Some(entry)
     }
 
+    /// No entry that was popped since the last call came before this time.
+    pub fn take_oldest_arrival(&mut self) -> Option<Time> {
+        let (oldest, front) = (self.arrivals.front()?.0, self.front().unwrap_or(Stamp::MAX));
+        while self.arrivals.pop_front_if(|(_, highest)| *highest < front).is_some() {}
+        Some(oldest)
+    }
+
     pub fn add(&mut self, page: Page, decoded: Option<DecodedPage>, filter: Filter, provenance: PageOrigin) {
         let (plain_bytes, fragments) = (page.plain_bytes(), page.fragments);
         if !fragments.is_empty() {
@@ -182,6 +192,9 @@ impl Buffer {
             if let Some((entry, slot)) = lowest.find(|(entry, _)| entry.stamp <= filter.watermark) {
                 return Err(provenance.blame(entry, slot, &filter));
             }
+            let stamps =
+                plain.last().into_iter().chain(atomics.iter().map(|it| &it.entry)).map(|it| it.stamp);
+            self.arrivals.extend(stamps.max().map(|highest| (provenance.arrived, highest)));
             self.bytes += insert(&mut self.plain, plain);
             let mut atomics: Vec<_> = atomics.into_iter().map(|AtomicEntry { entry, .. }| entry).collect();
             atomics.sort_by_key(|entry| entry.stamp);

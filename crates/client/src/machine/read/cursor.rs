@@ -283,7 +283,14 @@ impl Cursor {
         self.search.map_or(self.index, |search| search.index)
     }
 
-    pub fn accept(&mut self, now: Time, node: NodeId, page: Page, decoded: Option<DecodedPage>) {
+    pub fn accept(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        arrived: Time,
+        page: Page,
+        decoded: Option<DecodedPage>,
+    ) {
         (self.has_answered, self.is_at_end, self.may_be_overrun) = (true, page.at_end, false);
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.received.record(now, page.plain_bytes() as u64);
@@ -298,7 +305,8 @@ impl Cursor {
         self.first_end = self.first_end.or((page.at_end && clock <= end).then_some(clock.max(self.start)));
         let Self { stream, start, found_through, watermark: before, found_ahead, .. } = *self;
         let (from, taken) = (self.last_index().saturating_add(1), (self.index, self.clock));
-        let provenance = PageOrigin { stream, node, from, through: (index, clock), taken, found_ahead };
+        let provenance =
+            PageOrigin { stream, node, arrived, from, through: (index, clock), taken, found_ahead };
         // A reservation that has been looked past may hide later ones on its shard.
         let held_at = watermark(Stamp::MAX, page.open_reservations.iter().copied()).max(found_through);
         let finding_through = match self.search {

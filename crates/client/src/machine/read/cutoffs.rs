@@ -15,10 +15,11 @@ use crate::machine::calls::{CallId, Target};
 #[derive(Default)]
 pub struct FindCutoffs {
     /// To any replica, or to a witness. None once it has been answered.
-    pub calls: BTreeMap<(Stream, Option<NodeId>), Option<CallId>>,
+    calls: BTreeMap<(Stream, Option<NodeId>), Option<CallId>>,
     /// The nodes that may have told the reader of a trim. Another replica may have yet to hear of that trim's horizon.
     witnesses: BTreeSet<(Stream, NodeId)>,
     began_at: Option<Time>,
+    only_trims: bool,
     found: BTreeMap<Shard, PerOrigin<Stamp>>,
     /// The cutoffs that the region took over from others as it joined.
     missed: Vec<SharedCutoff>,
@@ -31,6 +32,21 @@ pub struct FindCutoffs {
 impl FindCutoffs {
     pub fn with_witnesses(witnesses: BTreeSet<(Stream, NodeId)>) -> Self {
         Self { witnesses, ..Self::default() }
+    }
+
+    /// Leaves out what retention has taken.
+    pub fn of_trims() -> Self {
+        Self { only_trims: true, ..Self::default() }
+    }
+
+    /// A lane that has yet to answer.
+    pub fn awaited(&self) -> Option<Lane> {
+        self.calls.iter().find(|(_, call)| call.is_some()).map(|((stream, _), _)| stream.lane)
+    }
+
+    /// Whether its owner has cancelled its calls, so that it would never finish.
+    pub fn is_cancelled(&self, ctx: &OpContext) -> bool {
+        self.calls.values().flatten().any(|call| !ctx.calls.has(*call))
     }
 
     /// Gives the cutoffs once every stream has answered.
@@ -96,7 +112,8 @@ impl FindCutoffs {
         witness: Option<NodeId>,
         selection: &Selection,
     ) -> Result<(), Refusal> {
-        let request = |id| Request::Cutoffs { id, stream, selection: selection.clone() };
+        let only_trims = self.only_trims;
+        let request = |id| Request::Cutoffs { id, stream, selection: selection.clone(), only_trims };
         let target = witness.map_or(Target::Replica(stream.lane), Target::Node);
         let call = self.calls.entry((stream, witness)).or_insert_with(|| Some(ctx.ask(target, request)));
         match call.and_then(|call| ctx.calls.take(call)) {

@@ -28,6 +28,7 @@ mod salvage;
 mod scope;
 mod seek;
 mod stamps;
+mod trim_lease;
 
 use std::task::Poll;
 
@@ -46,6 +47,7 @@ pub use self::place::place_of;
 pub use self::salvage::{Passing, Salvage};
 pub(super) use self::scope::Scope;
 pub use self::stamps::SampleStamps;
+pub use self::trim_lease::TRIM_LEASE;
 use super::{ClientCore, Entry, Mailbox, OpContext, Operation, PendingOp, SessionState};
 use crate::ReadError;
 
@@ -130,19 +132,19 @@ impl ReaderCore {
 
     /// Does both halves of the work and takes an entry, for a driver with no lock to care about.
     pub fn poll(&mut self, client: &mut ClientCore, now: Time) -> Poll<Option<Result<Entry, ReadError>>> {
-        while !self.has_output() {
+        while !self.has_output(now) {
             self.merge();
-            if !self.exchange(client, now) && !self.has_output() {
+            if !self.exchange(client, now) && !self.has_output(now) {
                 return Poll::Pending;
             }
         }
         Poll::Ready(self.take_entry())
     }
 
-    /// Whether there is an entry or an ending to take.
+    /// Whether there is an entry or an ending to take at this time.
     #[inline]
-    pub fn has_output(&self) -> bool {
-        self.pass.has_output()
+    pub fn has_output(&self, now: Time) -> bool {
+        self.pass.has_output() && (self.pass.ready.is_empty() || self.pass.lease.allows_taking(now))
     }
 
     /// Once [`Self::has_output`], the next entry. None is the end, and so is whatever follows an error that is
@@ -200,11 +202,16 @@ impl ReaderCore {
     }
 
     pub(crate) fn end_with(&mut self, error: ReadError) {
+        self.pass.ready.clear();
         (self.pass.ending, self.next) = (Some(Err(error)), None);
     }
 
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
+        // Those that are ready are only waiting for their lease.
+        if !self.pass.ready.is_empty() {
+            return;
+        }
         self.pass.merge();
         // A merge pauses when it has many ready, and only this goes on with it.
         while self.pass_other_keys() && !self.pass.has_output() {
@@ -218,7 +225,11 @@ impl ReaderCore {
             true => self.reopen(client, now),
             false => self.pass.exchange(client, now),
         };
-        self.pass_other_keys() || has_news
+        let has_passed = self.pass_other_keys();
+        self.pass.keep_lease(client, now);
+        has_passed
+            || has_news
+            || self.pass.needs_reopening && self.next.is_none() && self.pass.ending.is_none()
     }
 
     /// Returns whether it is open again. A follower keeps trying for as long as that may help.

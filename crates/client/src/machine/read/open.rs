@@ -299,6 +299,7 @@ impl OpenPass {
             reader.anchor_start(ctx.view);
         }
         (reader.is_seeking, reader.find_cutoffs) = (is_seeking, is_seeking.then(FindCutoffs::default));
+        reader.is_from_oldest = is_seeking;
         reader.holes = (is_seeking && !matches!(self.start, Start::Remains)).then(Holes::default);
         Ok(reader)
     }

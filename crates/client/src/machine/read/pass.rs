@@ -19,6 +19,7 @@ use super::place::{keep_newer, skip_admitted};
 use super::probe::ResumeSearch;
 use super::raises::Raises;
 use super::scope::Scope;
+use super::trim_lease::TrimLease;
 use crate::ReadError;
 use crate::machine::read_stream::Answered;
 use crate::machine::subscriptions::News;
@@ -39,13 +40,14 @@ pub struct Pass {
     pub mailbox: Mailbox,
     pub session: SessionState,
     pub scope: Scope,
-    lanes: Vec<(Lane, Selection)>,
+    pub lanes: Vec<(Lane, Selection)>,
     /// Those that the client knew of when the reader last looked.
     splits: &'static Splits,
     pub until: Until,
     pub merge: Merge,
     /// Merged, and not yet taken.
     pub ready: VecDeque<Entry>,
+    pub lease: TrimLease,
     /// For the last entry that was merged from each origin, or else for where the reader began.
     pub anchors: PerOrigin<Anchor>,
     /// Those of the pages that have come since an entry was last taken.
@@ -60,6 +62,8 @@ pub struct Pass {
     is_joining: bool,
     /// It wants the oldest entries that are left and has none ready, so it may still move its start.
     pub is_seeking: bool,
+    /// It began so.
+    pub is_from_oldest: bool,
     /// While it is seeking, once it has found the log to be trimmed.
     pub lead: Option<Lead>,
     /// While it is seeking, and has yet to hear how far each shard is trimmed.
@@ -109,6 +113,7 @@ impl Pass {
             splits: ctx.view.layout.splits(),
             until,
             ready: VecDeque::new(),
+            lease: TrimLease::default(),
             anchors: bookmark.anchors.0,
             signed: SignedPositions::default(),
             awaited: PerOrigin::default(),
@@ -121,6 +126,7 @@ impl Pass {
             },
             scope,
             is_seeking: false,
+            is_from_oldest: false,
             lead: None,
             find_cutoffs: None,
             holes: None,
@@ -231,6 +237,14 @@ impl Pass {
         let before = self.merge.position;
         let merged = self.ready.len();
         self.stop = self.merge.run(&mut self.ready).err();
+        if merged == 0 && self.lead.as_ref().is_none_or(Lead::is_empty) {
+            self.lease.fetched_at = Time::NEVER;
+        }
+        for cursor in self.merge.cursors() {
+            let arrived =
+                cursor.buffer.take_oldest_arrival().filter(|_| cursor.merged > before[cursor.stream.origin]);
+            self.lease.fetched_at = self.lease.fetched_at.min(arrived.unwrap_or(Time::NEVER));
+        }
         if let Some((place, origin)) = self.find_hole(merged) {
             // A reader that has yet to give an entry gives none.
             self.ready.truncate(if self.is_seeking { 0 } else { place });
@@ -353,21 +367,23 @@ impl Pass {
         Merge::shares_cursors(&view.tuning, &self.scope.groups(view, &bookmark, bookmark.began))
     }
 
-    fn exchange_messages(&mut self, ctx: &mut OpContext) -> Result<bool, ReadError> {
+    pub fn check_outage(&self, ctx: &OpContext) -> Result<(), ReadError> {
         if ctx.view.is_made_anew() {
             return Err(ReadError::MadeAnew);
         }
         match ctx.view.outage {
-            Some(Outage::RolledBack) => return Err(ReadError::RolledBack),
-            Some(outage @ (Outage::Panicked | Outage::Rejected(_) | Outage::Tls(_))) => {
-                return Err(outage.into());
-            }
+            Some(Outage::RolledBack) => Err(ReadError::RolledBack),
+            Some(outage @ (Outage::Panicked | Outage::Rejected(_) | Outage::Tls(_))) => Err(outage.into()),
             // A follower that has seen the region's history waits for its disks to return.
             Some(Outage::Unfounded) if self.has_end() || ctx.view.after == Stamp::ZERO => {
-                return Err(Outage::Unfounded.into());
+                Err(Outage::Unfounded.into())
             }
-            _ => {}
+            _ => Ok(()),
         }
+    }
+
+    fn exchange_messages(&mut self, ctx: &mut OpContext) -> Result<bool, ReadError> {
+        self.check_outage(ctx)?;
         if let Some(search) = &mut self.resume_search {
             return search.poll(ctx).map_or(Ok(false), Err);
         }
@@ -449,7 +465,7 @@ impl Pass {
     fn take_answers(&mut self, ctx: &mut OpContext, start: &mut PerOrigin<Stamp>) -> Result<bool, ReadError> {
         let Merge { local, remote, admissions, newest, .. } = &mut self.merge;
         let (here, mut has_news) = (ctx.view.origin, false);
-        let mut accept = |ctx: &OpContext, cursor: &mut Cursor, node, page: Page, decoded| {
+        let mut accept = |ctx: &OpContext, cursor: &mut Cursor, node, arrived, page: Page, decoded| {
             let origin = cursor.stream.origin;
             if origin == here {
                 keep_newer(newest, &page.through);
@@ -466,17 +482,17 @@ impl Pass {
             let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
             // The way to the end of a reservation can be long, and is not the lane's silence.
             let has_more = !page.at_end;
-            cursor.accept(ctx.now, node, page, decoded);
+            cursor.accept(ctx.now, node, arrived, page, decoded);
             if was_in_the_way && (cursor.watermark > before || has_more) {
                 self.stalled_since = None;
             }
         };
         for cursor in local.iter_mut().chain(remote) {
             if cursor.is_subscribed() {
-                let News { page, quiet_through } = cursor.take_news(ctx);
+                let News { page, arrived, quiet_through } = cursor.take_news(ctx);
                 has_news |= page.is_some() || quiet_through.is_some();
                 if let Some((node, page)) = page {
-                    accept(ctx, cursor, node, page, None);
+                    accept(ctx, cursor, node, arrived, page, None);
                 }
                 if let Some((index, watermark)) = quiet_through {
                     cursor.pass_over(index, watermark);
@@ -484,11 +500,11 @@ impl Pass {
                 continue;
             }
             let origin = cursor.stream.origin;
-            while let Some(Answered { node, answer, decoded }) = ctx.calls.take_read(cursor.call) {
+            while let Some(Answered { node, arrived, answer, decoded }) = ctx.calls.take_read(cursor.call) {
                 has_news = true;
                 self.witnesses.extend(self.is_seeking.then_some((cursor.stream, node)));
                 match answer {
-                    ReadAnswer::Page(page) => accept(ctx, cursor, node, *page, decoded),
+                    ReadAnswer::Page(page) => accept(ctx, cursor, node, arrived, *page, decoded),
                     // The read was sent again from an earlier place, and what is gone has been fetched already.
                     ReadAnswer::Trimmed(last) if last.clock <= cursor.watermark => cursor.ask_afresh(),
                     ReadAnswer::Trimmed(last) if self.is_seeking => {

@@ -58,6 +58,8 @@ struct Feed {
 pub struct News {
     /// With who sent it. A member's first may repeat entries that its cursor has.
     pub page: Option<(NodeId, Page)>,
+    /// When the first of its entries came.
+    pub arrived: Time,
     /// A later watermark, with no entry before it. For a local stream it comes with its record, and otherwise with zero.
     pub quiet_through: Option<(Index, Stamp)>,
 }
@@ -70,6 +72,7 @@ struct Member {
     /// The record after which its chunks have gathered, and the watermark there.
     after: Option<(Index, Stamp)>,
     gathered: Fragments,
+    gathered_since: Time,
     /// Its cursor has taken news, and so is at or before one of the feed's own records.
     has_taken: bool,
 }
@@ -145,7 +148,16 @@ impl Subscriptions {
         let (after, gathered) = (feed.unconfirmed.is_none().then(|| feed.place()), Fragments::default());
         self.members.insert(
             call,
-            Member { mailbox, stream, selection, limit_bytes, after, gathered, has_taken: false },
+            Member {
+                mailbox,
+                stream,
+                selection,
+                limit_bytes,
+                after,
+                gathered,
+                gathered_since: now,
+                has_taken: false,
+            },
         );
     }
 
@@ -232,7 +244,7 @@ impl Subscriptions {
         let quiet_through = Some(quiet_through).filter(|(_, implied)| *implied > watermark);
         let page = member.take_page(&feed.latest, seen).map(|page| (feed.node, page));
         member.has_taken |= page.is_some() || quiet_through.is_some();
-        News { page, quiet_through }
+        News { page, arrived: member.gathered_since, quiet_through }
     }
 
     /// Has the stream's node send updates even without entries, and wakes the reader at the next. Returns until when
@@ -294,7 +306,7 @@ impl Subscriptions {
             }
         }
         for part in update.streams {
-            if self.hand_out(node, update.applied, part, view).is_err() {
+            if self.hand_out(now, node, update.applied, part, view).is_err() {
                 return self.begin_again(now, node, view);
             }
         }
@@ -315,6 +327,7 @@ impl Subscriptions {
 
     fn hand_out(
         &mut self,
+        now: Time,
         node: NodeId,
         applied: u64,
         mut part: StreamUpdate,
@@ -332,8 +345,11 @@ impl Subscriptions {
             };
             if member.gathered.plain_bytes() > member.limit_bytes {
                 return overrun.push(call);
-            } else if member.gathered.plain_bytes() == 0 && self.woken.last() != Some(&member.mailbox) {
-                self.woken.push(member.mailbox);
+            } else if member.gathered.plain_bytes() == 0 {
+                member.gathered_since = now;
+                if self.woken.last() != Some(&member.mailbox) {
+                    self.woken.push(member.mailbox);
+                }
             }
             let saved_bytes = if part.saved_bytes > 0 { saved_bytes_of(&fragment[range.clone()]) } else { 0 };
             member.gathered.add(fragment, range, saved_bytes);

@@ -307,7 +307,7 @@ impl Series {
 
     async fn trim_chunks(&self, origin: Origin, first_kept: Stamp) -> Result<(), SnapshotError> {
         let (shard, place) = self.before(origin, first_kept);
-        Ok(self.session.trim([shard], &place).await?)
+        Ok(self.session.commit_trim([shard], &place).await?)
     }
 
     /// By S1, this takes the superseded snapshots, and the unfinished ones that were begun before the last.

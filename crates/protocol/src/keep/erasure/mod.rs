@@ -17,18 +17,19 @@ use std::collections::BTreeMap;
 use sennit_storage::Purge;
 use sennit_wire::{
     Epoch, EpochVector, Erasure, Generation, KAFKA_GROUPS_TOPIC, Lane, Origin, PerOrigin, Refusal, Response,
-    Stamp, TopicId,
+    Shard, Stamp, TopicId,
 };
 
 use self::hide::hide;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::keep::archive::BackupWait;
 use crate::keep::retention::place_at;
-use crate::lane::log::{Log, RecordBuilder};
+use crate::lane::head::Head;
+use crate::lane::log::{Log, OnCommit, RecordBuilder};
 use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ArchiveMessage, BackupPoint, ConnectionId, HeadMessage, HideRequest, Message};
 use crate::region::epoch::{change_erasures, order_erasure};
-use crate::state::{ErasureChange, LaneState};
+use crate::state::{ErasureChange, ErasureEntry, LaneState};
 use crate::timeouts::{RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
 
 /// One node's part.
@@ -102,6 +103,40 @@ impl Eraser {
             tracing::info!(topics, shards, "a client has ordered an erasure");
         }
         ctx.respond(from, retry);
+    }
+
+    /// Whether the region has committed a client's order, as [`check`] would have had it logged.
+    pub fn handle_query(
+        ctx: &mut NodeContext,
+        lane: &Replica,
+        from: ConnectionId,
+        id: u64,
+        mut order: Erasure,
+    ) {
+        let state = &lane.log().state;
+        if !lane.as_head().is_some_and(|head| head.is_committing(ctx)) || !may_lead(ctx, state) {
+            return ctx.respond(from, Response::Retry { lane: lane.log().lane });
+        }
+        let is_beyond_count = |shard: &Shard| {
+            let topic = shard.topic().and_then(|it| state.catalogue.topics.get(&it));
+            topic.is_some_and(|it| shard.number() >= it.definition.shards)
+        };
+        order.shards.retain(|shard, place| !is_beyond_count(shard) && *place != PerOrigin::default());
+        order.subtract(&state.erasures.ordered());
+        ctx.respond(from, Response::ErasureFound { id, is_ordered: order.is_empty() });
+    }
+
+    /// The entry is an order to erase nothing, which every release passes over.
+    pub fn handle_mark(ctx: &mut NodeContext, lane: &mut Replica, from: ConnectionId, id: u64) {
+        let is_ready =
+            |head: &Head| head.is_committing(ctx) && head.has_room(ctx) && may_lead(ctx, &head.draft().state);
+        let Some((head, _)) = lane.head().filter(|(head, _)| is_ready(head)) else {
+            return ctx.respond(from, Response::Retry { lane: ctx.setup.layout.epoch_lane() });
+        };
+        let builder = head.builder();
+        builder.write_to_catalogue(ctx.now, ErasureEntry::of(&Erasure::default()));
+        let clock = builder.clock.newest();
+        builder.on_commit(OnCommit::Respond(from, Response::Trimmed { id, clock }));
     }
 
     pub fn handle_hide(ctx: &mut NodeContext, replica: &mut Replica, request: &HideRequest) {
@@ -251,8 +286,8 @@ fn check(ctx: &NodeContext, draft: &RecordBuilder, mut order: Erasure) -> Result
         if place[here] > end[here] {
             return Err(Refusal::BeyondEnd);
         }
-        // Until a topic's count is settled, a client names every shard that it could have. And where a reader began is a bound,
-        // which may lie in a remote epoch that is empty and is never admitted.
+        // Until a topic's count is settled, a client names every shard that it could have. It has waited for all that comes
+        // before a place, so only a mistaken one is beyond the end in another origin.
         let exists = shard.topic().map(shards_of).transpose()?.is_none_or(|count| shard.number() < count);
         if exists && place.lowest(&end) != PerOrigin::default() {
             order.shards.insert(shard, place.lowest(&end));

@@ -1,6 +1,7 @@
 //! What a region's erasures are waiting for. It is worked out afresh each time, so it never calls one finished while some
 //! inventory shows a copy (Z1).
 
+use sennit_storage::RegionFolder;
 use sennit_wire::{ErasureReport, ErasureWait, Lane, Shard, Stamp, TopicId};
 
 use super::{Eraser, Leader};
@@ -18,8 +19,9 @@ impl Eraser {
         let head = epoch_lane.as_head().filter(|head| head.is_committing(ctx))?;
         let state = &epoch_lane.log().state;
         let Erasures { waiting, unfinished, digest, former_buckets, .. } = &state.erasures;
+        let folder = RegionFolder { region: ctx.setup.origin, region_uuid: ctx.region_uuid() }.name();
         if *digest == 0 {
-            return Some(ErasureReport::default());
+            return Some(ErasureReport { folder, ..ErasureReport::default() });
         }
         let mut waits = self.leader.of(head).unwrap_or(&Leader::default()).waits(ctx, &state.erasures);
         waits.extend(of_purge(ctx, &state.erasures));
@@ -37,6 +39,7 @@ impl Eraser {
             waits,
             is_bucket_versioned: purged.any(|it| it.is_versioned),
             former_buckets: former_buckets.iter().cloned().collect(),
+            folder,
         })
     }
 }

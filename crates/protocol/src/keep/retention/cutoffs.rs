@@ -261,7 +261,12 @@ fn raise(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, change:
 }
 
 /// Where a reader of what is left of the selected shards begins, as far as this node knows.
-pub(crate) fn cutoffs_of(ctx: &NodeContext, stream: Stream, selection: Selection) -> Vec<SharedCutoff> {
+pub(crate) fn cutoffs_of(
+    ctx: &NodeContext,
+    stream: Stream,
+    selection: Selection,
+    only_trims: bool,
+) -> Vec<SharedCutoff> {
     if ctx.setup.cluster.region(stream.origin).is_none() {
         return Vec::new();
     }
@@ -273,7 +278,8 @@ pub(crate) fn cutoffs_of(ctx: &NodeContext, stream: Stream, selection: Selection
     };
     SharedCutoff::group(shards.into_iter().map(|shard| {
         let mut place = OrderPlace::default();
-        place[stream.origin] = cutoffs.of(shard);
+        place[stream.origin] =
+            if only_trims { cutoffs.shards.get(shard).unwrap_or_default() } else { cutoffs.of(shard) };
         (shard, place)
     }))
 }
