@@ -1,7 +1,7 @@
 //! `sennit append`: one entry, or a pipeline of lines.
 //!
 //! ```text
-//! stdin ──lines──▶ submit ──pending appends──▶ print ──▶ the context file, then stdout
+//! stdin ──lines──▶ barrier, submit ──pending appends──▶ print ──▶ the context file, then stdout
 //! ```
 //!
 //! The first failure stops the submitting. Every append already submitted is still accounted for.
@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
+use futures::{StreamExt, stream};
 use sennit::json::EntryInput;
 use sennit::{
     AppendError, AppendKey, AsEntry, BadEntry, Conditions, KeyedError, Metadata, Pending, Session, ShardSet,
@@ -32,6 +33,9 @@ use crate::target::Target;
 
 /// The most lines that are submitted and not yet printed.
 const MAX_PENDING: usize = 1 << 16;
+
+/// The most reads of stdin that wait for barriers at once. Those share round trips, without which a pipe is six times slower.
+const MAX_READS_AHEAD: usize = 64;
 
 const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
@@ -149,6 +153,7 @@ impl Append {
         let conditions = self.conditions()?;
         let client = target.connect().await?;
         let session = client.session();
+        let needs_barrier = self.needs_barrier();
         let seen = Seen::follow(self.context, self.no_create, &session).await?;
         // Opening a writer fences another, which a mistyped shard should not do.
         let shards = &self.shards.resolve(&client).await?[..];
@@ -167,7 +172,8 @@ impl Append {
             None => lines::of_stdin(self.raw, u64::from(client.max_entry_bytes()) * expansion),
         };
         let (submitted, pending) = mpsc::channel(MAX_PENDING);
-        let to = Destination { session: &session, writer: writer.as_ref(), shards, conditions };
+        let to =
+            Destination { session: &session, writer: writer.as_ref(), shards, conditions, needs_barrier };
         let submitting = async move {
             tokio::select! {
                 outcome = submit(lines, &to, metadata, &submitted) => outcome,
@@ -177,6 +183,12 @@ impl Append {
         };
         let (input, ()) = tokio::join!(submitting, receipts.collect(pending));
         receipts.finish(input)
+    }
+
+    /// Whether the caller may have read more than its context says. That is read once, and lines of stdin come later.
+    /// An entry then waits for a [barrier](sennit::Client::barrier), and follows all that the region has delivered.
+    fn needs_barrier(&self) -> bool {
+        self.context.is_none() || self.data.is_none()
     }
 
     fn conditions(&self) -> anyhow::Result<Conditions> {
@@ -202,7 +214,7 @@ impl Append {
     async fn append_keyed(self, target: &Target, key: AppendKey, metadata: &Metadata) -> anyhow::Result<()> {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let append = async {
-            let conditions = self.conditions()?;
+            let (conditions, needs_barrier) = (self.conditions()?, self.needs_barrier());
             let data = self.data.expect("a key requires DATA").into_vec();
             let parsed =
                 (self.input == Input::Json).then(|| parse_json(&data)).transpose().map_err(Exit::usage)?;
@@ -213,6 +225,9 @@ impl Append {
             let shards = self.shards.resolve(session.client()).await?;
             let conditions =
                 session.client().resolve_conditions(conditions, &self.tag_on, &self.guard_on).await?;
+            if needs_barrier {
+                session.client().barrier().await?;
+            }
             let stamp = match parsed {
                 Some(entry) => session.append_keyed_if(&key, shards, entry, &conditions).await?,
                 None => {
@@ -237,6 +252,7 @@ struct Destination<'a> {
     writer: Option<&'a Writer>,
     shards: &'a [ShardSet],
     conditions: &'a Conditions,
+    needs_barrier: bool,
 }
 
 impl Destination<'_> {
@@ -257,14 +273,19 @@ async fn submit(
     submitted: &mpsc::Sender<Submitted>,
 ) -> anyhow::Result<()> {
     let mut numbers = to.writer.map_or(0, Writer::next_number)..;
-    while let Some(ready) = lines.recv().await {
-        for (Line { number: line_number, data }, number) in
-            ready.context("cannot read stdin")?.into_iter().zip(&mut numbers)
-        {
+    let pass_barrier = async |ready| match to.needs_barrier {
+        true => (ready, to.session.client().barrier().await.map(drop)),
+        false => (ready, Ok(())),
+    };
+    let mut lines =
+        stream::poll_fn(|context| lines.poll_recv(context)).map(pass_barrier).buffered(MAX_READS_AHEAD);
+    while let Some((ready, passed)) = lines.next().await {
+        let ready = ready.context("cannot read stdin")?;
+        for (Line { number: line_number, data }, number) in ready.into_iter().zip(&mut numbers) {
             // Room comes first, so that nothing is submitted whose outcome would go unreported.
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
-            let pending = match (data, metadata) {
-                (Err(refusal), _) => Err(refusal.into()),
+            let pending = match (passed.and(data.map_err(AppendError::from)), metadata) {
+                (Err(error), _) => Err(error),
                 (Ok(data), Some(metadata)) => Ok(to.submit(number, WithMetadata(&data, metadata)).await),
                 (Ok(data), None) => {
                     let entry = parse_json(&data).with_context(|| format!("line {line_number}"))?;
@@ -272,6 +293,9 @@ async fn submit(
                 }
             };
             room.send((line_number, pending));
+            if passed.is_err() {
+                return Ok(());
+            }
         }
     }
     Ok(())

@@ -1,12 +1,14 @@
 //! The client commands: what they print, the files that they keep, and how they exit.
 
 use rustix::process::Signal;
+use sennit::Conditions;
 use sennit_checker::{Event, Header, HistoryWriter, Outcome, Stamp};
+use sennit_wire::{Bookmark, BookmarkPart};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 
-use crate::rig::{Rig, Running, Scratch, until};
+use crate::rig::{EAST, Rig, Running, Scratch, until};
 
 fn numbered_lines(count: usize) -> String {
     (0..count).map(|number| format!("{number}\n")).collect()
@@ -43,6 +45,33 @@ async fn what_is_appended_is_read_back_with_the_same_stamps() {
     let plain = rig.shell.run("read --shard 7").await.succeeds();
     assert!(plain.lines().count() == 1 && plain.ends_with("both\n"), "{plain}");
     assert_eq!(rig.shell.run("append --shard 3").await.succeeds(), "");
+}
+
+/// BUG-5203. Lanes' clocks follow time, so each order has a guard whose bookmark puts its lane 0.2 s ahead of the payment's.
+/// In some clusters a new epoch comes in every round, and hides a missing barrier.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_append_follows_what_its_region_had_acknowledged_when_the_line_came() {
+    const LEAD_TICKS: u64 = 3_000_000;
+    for _ in 0..3 {
+        let rig = Rig::one_region(|_| {}).await;
+        let (client, mut pipe) = (rig.client(EAST), rig.shell.spawn("append --shard 1 --context seen"));
+        let mut payment = client.session().append(1, "payment").await.unwrap();
+        for round in 0..6 {
+            let mut ahead = BookmarkPart::default().on(vec![(0.into(), 0.into())]);
+            ahead.began[EAST] = payment.plus(LEAD_TICKS);
+            let ahead = Bookmark::new(client.cluster().id, ahead);
+            let guard = Conditions::new().guard("none").unless_changed(&ahead);
+            let order = client.session().append_if([0], "order", &guard).await.unwrap();
+            let printed = if round < 4 {
+                say(&mut pipe, "payment\n").await;
+                pipe.line().await.unwrap()
+            } else {
+                rig.shell.run("append --shard 1 payment").await.succeeds()
+            };
+            payment = printed.trim().parse().unwrap();
+            assert!(order < payment, "round {round}: the payment at {payment} precedes its order at {order}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
