@@ -1,17 +1,13 @@
-# BUG-3924: a join waits for another region's backlog
+# BUG-3924: a join waited for another region's backlog
 
-2027-01-09. Severity: low. Status: **open**.
+2027-01-09. Severity: low. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of [BUG-3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md)'s fix found it on real processes. While a region that was copying a backlog created a group, joins in other regions waited past their timeout. It was a regression.
 
-**What happens.** If a region creates a group while it is copying a backlog, joins in other regions wait until it has caught up, even past their timeout.
+**Cause.** No join returned until the creation was settled, and the region that proposed it settles nothing while the group may be in its backlog.
 
-**How to avoid it.** Create groups in a region that is up to date.
+**Fix.** With BUG-5201's: at its timeout the member contests the creation, which keeps every start, and its join returns.
 
-**How it showed.** An independent test of [BUG-3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md)'s fix found it on real processes. **It is a regression:** such a join used to return at once, and stand by.
+**Cost.** The group may then begin in the region of that member, and not in the one that proposed it.
 
-**Cause.** No join returns until the creation is settled, and the region that proposed it settles nothing while the group may be in its backlog.
-
-**Why the fix stays.** Without it a group could skip entries. The member that waits could have had no entry meanwhile. Ending the wait at the timeout, with a retryable error, has not been tried.
-
-**Test.** `upgrades/a_join_waits_for_another_regions_backlog.py` in `testing/reproductions`.
+**Test.** `a_join_that_finds_a_slow_creation_returns_at_its_timeout`, and `upgrades/a_join_waits_for_another_regions_backlog.py` in `testing/reproductions`.

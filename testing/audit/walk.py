@@ -244,6 +244,9 @@ class Walk:
             start, group.passed = "end", self.due(group, user.region)
         order: Any = self.random.choice(["causal", "per-key"])
         self.groups = [*self.groups[-4:], group]
+        if self.is_split:
+            user.client.session().join_group(group.name, user.topics(group.lives), start=start, order=order).leave()
+            user.client.move_group(group.name, force=True)
         return start, order, self.consume(user, group, start=start, order=order)
 
     def consume(self, user: User, group: Place, **options: Any) -> object:

@@ -4,7 +4,7 @@ import importlib
 import time
 
 from cluster_rig import Cluster
-from script import background, say
+from script import background, say, wait_until
 
 
 class Biller:
@@ -34,6 +34,11 @@ class Biller:
     def stop(self) -> None:
         self.is_stopped = True
         self.thread.join(40)
+
+
+def force_new_group(cluster: Cluster, region: str, name: str = "billing") -> None:
+    """Lets a group work that a member is creating in a split."""
+    assert wait_until(lambda: not cluster.show("group", "move", name, "--force", "--region", region).returncode, 20), "no group to force"
 
 
 def invoiced_twice(cluster: Cluster, region: str, orders: int) -> list[str]:

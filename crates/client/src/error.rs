@@ -646,6 +646,11 @@ pub enum GroupError {
     )]
     Elsewhere { region: String },
     #[error(
+        "a new group waits until {region} has answered, since it may have the group already; if {region} is down and \
+         does not, `sennit group move --force` ends the wait"
+    )]
+    Unheard { region: String },
+    #[error(
         "the group was idle for so long that retention has dropped its place; \
          join it from `oldest`, which may repeat entries, or delete it"
     )]

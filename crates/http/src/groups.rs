@@ -97,6 +97,8 @@ struct Hosted {
     session: Session,
     /// The number of the last read. Only that one can be committed.
     batch: u64,
+    /// Whether a commit of that batch has reached the member, and so may be stored.
+    has_tried_commit: bool,
     committed: Option<Committed>,
     _permit: Permit,
 }
@@ -262,7 +264,14 @@ pub async fn join(
     };
     let (id, standing_by) = (member.id().to_string(), standing_by(&member));
     let slot = Arc::new(Slot {
-        hosted: Mutex::new(Hosted { member, session, batch: 0, committed: None, _permit }),
+        hosted: Mutex::new(Hosted {
+            member,
+            session,
+            batch: 0,
+            has_tried_commit: false,
+            committed: None,
+            _permit,
+        }),
         usage: Usage { requests: 0, last_ended: Instant::now() }.into(),
     });
     let (key, state) = ((caller.authorization().fingerprint, name, id.clone()), caller.state);
@@ -292,7 +301,7 @@ pub async fn read(
     }
     let in_use = find(&caller, name)?;
     let (mut hosted, client) = (in_use.0.hosted.lock().await, caller.client().await?);
-    (hosted.batch, hosted.committed) = (hosted.batch + 1, None);
+    (hosted.batch, hosted.has_tried_commit, hosted.committed) = (hosted.batch + 1, false, None);
     hosted.member.rewind();
     let entries = match timeout(GROUP_READ_TIMEOUT, hosted.member.next_batch(limit)).await {
         Ok(Some(Err(error))) if !error.is_retryable() => return Err(error.into()),
@@ -382,10 +391,16 @@ pub async fn commit(
             .then(|| Json(committed.answer.clone()))
             .ok_or_else(|| Problem::new(StatusCode::CONFLICT, "already_committed", message));
     }
-    hosted.session.follow(&seen).await?;
+    // A repeat appends nothing, and only the member can say what became of the first attempt (BUG-5202).
+    if !hosted.has_tried_commit {
+        hosted.session.follow(&seen).await?;
+        if shards.is_some() {
+            append::follow_region(&hosted.session, &contexts).await.map_err(GroupError::Append)?;
+        }
+        hosted.has_tried_commit = true;
+    }
     let outcome = match shards {
         Some(shards) => {
-            append::follow_region(&hosted.session, &contexts).await.map_err(GroupError::Append)?;
             hosted.member.commit_with(shards, entry).await.map(|stamp| json!({ "stamp": stamp.to_string() }))
         }
         None => hosted.member.commit().await.map(|()| json!({})),
@@ -444,7 +459,7 @@ impl From<GroupError> for Problem {
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
             GroupError::OtherOrder(_) => (StatusCode::CONFLICT, "other_order"),
-            GroupError::Elsewhere { .. } | GroupError::NotHome { .. } => {
+            GroupError::Elsewhere { .. } | GroupError::Unheard { .. } | GroupError::NotHome { .. } => {
                 (StatusCode::CONFLICT, "group_elsewhere")
             }
             GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),

@@ -30,6 +30,8 @@ def check(c):
         c.must("fault", "split", "east", "far")
         time.sleep(3)
     home = east.session().join_group("billing", here, start="end")
+    if not CONTROL:
+        east.move_group("billing", force=True)
     east.session().append(here, "first")
     while "first" not in done:
         work(home, 1, done)
@@ -38,6 +40,8 @@ def check(c):
     for order in orders:
         far.session().append(there, order)
     with far.session().join_group("billing", there, start="end") as other:
+        if not CONTROL:
+            far.move_group("billing", force=True)
         far.session().append(there, "later")
         work(other, 3, done)
     c.must("fault", "heal")

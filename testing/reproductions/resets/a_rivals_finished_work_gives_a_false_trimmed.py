@@ -15,6 +15,8 @@ from script import CONTROL, judge
 def take(client, count, **options):
     got = []
     with client.session().join_group("billing", client.topic("orders"), **options) as member:
+        if "has answered" in (member.standing_by or ""):
+            client.move_group("billing", force=True)
         while len(got) < count:
             try:
                 got += [int(it.data) for it in member.batch(timeout=3, limit=count - len(got))]

@@ -26,9 +26,16 @@ def case(folder):
         cluster.cut(("east", "far"))
     far = cluster.connect("far")
     with far.session().join_group("cache", far.topic("orders")) as member:
+        if IS_SPLIT:
+            far.move_group("cache", force=True)
         assert member.batch(timeout=30)
     time.sleep(0 if IS_SPLIT else 16)
-    assert not cluster.must(*read, "east", "--from", "end" if IS_SPLIT else "oldest")
+    if IS_SPLIT:
+        east = cluster.connect("east")
+        east.session().join_group("cache", east.topic("orders"), start="end").leave()
+        east.move_group("cache", force=True)
+    else:
+        assert not cluster.must(*read, "east", "--from", "oldest")
     if not {"control", "--control"} & set(sys.argv):
         cluster.must("group", "move", "cache", "--every-region", "--region", "east")
     cluster.cut()

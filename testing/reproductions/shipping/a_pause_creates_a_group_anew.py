@@ -1,7 +1,7 @@
 """A pause is no split, and must not give two regions a new group (BUG-4760).
 
-East is cut off, appends 30 MB, and invoices 100 orders in a new group. Every link heals, and far is copying that backlog when a member
-starts there. Then the member's process is paused, or with `nodes` far's nodes are. The bug: far creates the group anew, and invoices
+East is cut off, appends 30 MB, and invoices 100 orders in a new group, by force. Every link heals, and far is copying that backlog when
+a member starts there. Then the member's process is paused, or with `nodes` far's nodes are. The bug: far creates the group anew, and invoices
 those orders again. With `control`, nothing is paused.
 """
 import os
@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from billing import Biller, invoiced_twice
+from billing import Biller, force_new_group, invoiced_twice
 from deployment_rig import Deployment
 from script import CONTROL, main, say, wait_until
 
@@ -27,6 +27,7 @@ def case(folder: Path) -> list[str]:
         session.append(number % 16, os.urandom(100_000))
         time.sleep(0.05)
     first = Biller(cluster, "east")
+    force_new_group(cluster, "east")
     assert wait_until(lambda: len(first.done) == 100, 30), "east did not invoice the orders"
     cluster.limit_links(600_000)
     cluster.cut()

@@ -1,14 +1,13 @@
 """Regions that are in touch must never both get a new group.
 
-East is cut off, appends 12 MB, and invoices 100 orders in a new group. The split heals in part: east reaches central-1, and far reaches
+East is cut off, appends 12 MB, and invoices 100 orders in a new group, by force. The split heals in part: east reaches central-1, and far reaches
 central's other nodes. Far is copying east's backlog by that path when a member starts there. The bug: it creates the group anew, and
 invoices those orders again. With `control`, only the links between east and far stay cut.
 """
 import os
-import re
 import time
 
-from billing import Biller, invoiced_twice
+from billing import Biller, force_new_group, invoiced_twice
 from deployment_rig import Deployment
 from script import CONTROL, main, say, wait_until
 
@@ -30,6 +29,7 @@ def case(folder):
         session.append(number % 16, os.urandom(100_000))
         time.sleep(0.05)
     first = Biller(cluster, "east")
+    force_new_group(cluster, "east")
     assert wait_until(lambda: len(first.done) == 100, 30), "east did not invoice the orders"
     cluster.limit_links(400_000)
     cluster.cut(("east", "far"), *[("central-1", "far"), ("central-2", "east"), ("central-3", "east")] * (not CONTROL))
@@ -37,11 +37,8 @@ def case(folder):
     far = cluster.connect("far")
     assert wait_until(lambda: list(far.session().read(list(range(16)))), 15), "far gets nothing of east's"
     say("east's backlog is arriving in far, and a member starts there")
-    second, logged = Biller(cluster, "far"), len(cluster.log("central-1").read_text())
-    if wait_until(lambda: second.done, 25):
-        # A relay that is short of CPU drops every link that it carries. That is a real split, in which both regions may work.
-        lost = re.findall(r'a link is down peer="(east-\d)" channel=Control', cluster.log("central-1").read_text()[logged:])
-        assert len(set(lost)) < 3, "the relay cut east off"
+    second = Biller(cluster, "far")
+    wait_until(lambda: second.done, 25)
     cluster.limit_links(0)
     cluster.cut()
     time.sleep(7)

@@ -18,8 +18,13 @@ def case(folder):
     def run(region, *words, **options):
         return cluster.must(*words, "--region", region, program=programs[region], **options)
 
-    def work(region, *start):
-        done.extend(it.split()[-1] for it in run(region, "read", "--topic", "orders", "--group", "billing", *start).splitlines())
+    def work(region):
+        done.extend(it.split()[-1] for it in run(region, "read", "--topic", "orders", "--group", "billing").splitlines())
+
+    def create(region):
+        """A release that waits for the other region fails, and is forced."""
+        if cluster.run("read", "--topic", "orders", "--group", "billing", "--from", "end", "--region", region, program=programs[region]).returncode:
+            run(region, "group", "move", "billing", "--force")
 
     def upgrade(region):
         programs[region] = os.environ["SENNIT"]
@@ -32,10 +37,10 @@ def case(folder):
     if CONTROL:
         cluster.cut(("east", "far"))
     upgrade("east")
-    work("east", "--from", "end")
+    create("east")
     orders = [f"order-{it}" for it in range(20)]
     run("far", "append", "--topic", "orders", input="\n".join(orders))
-    work("far", "--from", "end")
+    create("far")
     upgrade("far")
     if CONTROL:
         cluster.cut()

@@ -276,7 +276,8 @@ async fn a_group_works_in_one_region_through_a_split_a_forced_move_a_kill_and_a_
         |region| rig.shell.spawn(&format!("read --topic orders --group billing --follow --region {region}"));
     run("topic create orders --shards 4").await.succeeds();
     let mut eastern = follow("east");
-    until("far to have the group", async || lag(rig.client(FAR)).await == 0).await;
+    let is_settled = async || rig.client(FAR).describe_group("billing").await.is_ok_and(|it| !it.is_moving);
+    until("far to have the group", is_settled).await;
     [CENTRAL, FAR].into_iter().for_each(|region| rig.split(EAST, region));
     let mut distant = follow("far");
     run("append --topic orders first").await.succeeds();

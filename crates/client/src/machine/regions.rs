@@ -101,7 +101,8 @@ impl HearFromRegions {
         Self { spared, ..self }
     }
 
-    /// In a split, it waits for the regions on this side instead of failing.
+    /// In a split, it waits for the regions on this side instead of failing. A pause can pass for a split, so this is only for
+    /// Kafka's groups, which may repeat records (BUG-5201).
     pub fn within_reach(self) -> Self {
         Self { skips_split: true, ..self }
     }

@@ -1,9 +1,11 @@
-//! Whose consumer groups a trim behind a snapshot waits for, when tokens differ.
+//! Consumer groups on real nodes: whose a trim behind a snapshot waits for when tokens differ, and commits over HTTP.
 
+use reqwest::Method;
 use sennit::{Client, Entry, NewEntry, Retain, Start, StateOptions, Topic, Until};
 use sennit_wire::{Bookmark, BookmarkPart, Grants, Ranges, Refusal, Wire};
 
-use crate::fixture::{Fixture, eventually};
+use crate::fixture::{Fixture, eventually, patiently};
+use crate::http::{Port, answer, success, text};
 
 /// The topic `payments` with one entry, and the snapshot `ledger` after that.
 async fn save_payments(admin: &Client) -> Topic {
@@ -108,4 +110,34 @@ async fn a_token_that_may_read_only_part_of_a_topic_leaves_no_group_on_it() {
     let session = fixture.client("east", &partial).await.session();
     assert!(session.join_group("mine", &orders, Default::default()).await.is_err());
     assert_eq!(admin.group_names().await.unwrap(), [""; 0]);
+}
+
+/// BUG-5202. The first attempt has a context, which takes it past the barrier. Its repeat has none.
+/// The first is unknown only if it left before its node saw the others stop. Either way, the member must answer the repeat.
+#[tokio::test]
+#[ignore = "long; .ci/run runs it"]
+async fn the_repeat_of_a_commit_is_not_called_refused_for_want_of_a_barrier() {
+    let mut fixture = Fixture::plain(&[("east", 3)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    save_payments(&fixture.client("east", "").await).await;
+    let post = |path: &str| port.request(Method::POST, &format!("/v1/groups/billing/members{path}"));
+    let joined = success(post("?topic=payments&max_idle_ms=300000")).await;
+    let member = text(&joined["member"]);
+    let read = patiently(async {
+        loop {
+            let read = success(post(&format!("/{member}/read"))).await;
+            if read["entries"][0].is_object() {
+                break read;
+            }
+        }
+    })
+    .await;
+    drop(["east-2", "east-3"].map(|name| fixture.take(name)));
+    let commit = format!("/{member}/commit?batch={}&shards=0", read["batch"]);
+    let (_, first) = answer(post(&format!("{commit}&context={}", text(&read["context"]))).body("paid")).await;
+    let (_, repeat) = answer(post(&commit).body("paid")).await;
+    match text(&first["outcome"]) {
+        "unknown" => assert_eq!(repeat["outcome"], "unknown", "{repeat}"),
+        _ => assert_eq!(repeat["error"], "replaced", "{repeat}"),
+    }
 }

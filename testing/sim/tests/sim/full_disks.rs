@@ -496,6 +496,9 @@ fn a_group_begins_and_commits_in_a_full_region() {
             let refused = async || session.append(&orders, "late").await.unwrap_err().refusal();
             assert_eq!(refused().await, Some(Refusal::DiskFull));
             let mut member = session.join_group("mailer", &orders, Default::default()).await.unwrap();
+            if is_split {
+                session.client().move_group("mailer", sennit::GroupMove::HereByForce).await.unwrap();
+            }
             assert_eq!(member.next_batch(10).await.unwrap().unwrap().len(), 1);
             assert_eq!(refused().await, Some(Refusal::DiskFull));
             member.commit().await.unwrap();

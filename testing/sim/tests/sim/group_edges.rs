@@ -297,6 +297,7 @@ fn regions_that_give_one_group_two_topics_in_a_split_agree_on_one_and_keep_its_p
             client.session().append(&topic, "entry").await.unwrap();
             let mut member =
                 client.session().join_group("billing", &topic, Default::default()).await.unwrap();
+            client.move_group("billing", sennit::GroupMove::HereByForce).await.unwrap();
             member.next().await.unwrap().unwrap();
             member.commit().await.unwrap();
             member.leave().await;

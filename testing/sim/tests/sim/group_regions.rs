@@ -108,6 +108,14 @@ impl Shop {
         process
     }
 
+    /// Creates the group in a split, and lets this side work.
+    fn hire_by_force(&mut self, region: Origin, start: Start) -> Process {
+        let worker = self.hire_from(region, start);
+        self.wait(1);
+        self.move_to(region, GroupMove::HereByForce).unwrap();
+        worker
+    }
+
     fn split_with_a_backlog(&mut self, worker: &Process, cut_off: Origin) {
         self.world.pause_client(worker.id);
         self.trade(1);
@@ -275,12 +283,83 @@ fn after_a_forced_move_the_old_members_stop_and_what_was_done_twice_is_named() {
     shop.heal_and_assert_that_repeats_are_named(WEST);
 }
 
+/// BUG-5201.
 #[test]
-fn a_group_that_two_regions_create_in_a_split_goes_on_in_one() {
+fn a_group_that_two_regions_create_in_a_split_waits_for_the_heal_and_says_why() {
     let mut shop = Shop::open(2, 1);
     shop.trade(1);
     shop.world.isolate(EAST);
     let _workers = [EAST, WEST].map(|region| shop.hire(region));
+    shop.trade(15);
+    assert!(shop.payers().iter().all(Vec::is_empty), "a side has worked");
+    let (region, far_side) = (shop.describe(EAST).region, shop.describe(WEST).region);
+    let ending = shop.run(WEST, async |client| {
+        let (orders, options) =
+            (client.topic("orders").await.unwrap(), GroupOptions { until: Until::End, ..Default::default() });
+        client.session().join_group("pay", orders, options).await?.next().await.transpose().map(drop)
+    });
+    assert_eq!(ending, Err(GroupError::Unheard { region }));
+    let standby = shop.run(EAST, async |client| {
+        let orders = client.topic("orders").await.unwrap();
+        client.session().join_group("other", orders, Default::default()).await.unwrap().standby()
+    });
+    assert_eq!(standby, Some(Standby::ForAnswer(far_side)));
+    shop.world.mend_all();
+    shop.trade(10);
+    shop.assert_paid_once();
+}
+
+/// BUG-5201. On each side, the region that proposed the group loses its member, and the other takes that over.
+#[test]
+fn nor_does_a_side_work_whose_own_regions_have_all_answered() {
+    let mut shop = Shop::open(4, 1);
+    shop.trade(1);
+    for (one, other) in [EAST, WEST].into_iter().flat_map(|it| [(it, FAR), (it, Origin(3))]) {
+        catching_up::part(&mut shop.world, one, other);
+    }
+    for (first, second) in [(EAST, WEST), (FAR, Origin(3))] {
+        let proposer = shop.hire(first);
+        shop.world.run_for(Duration::from_millis(500));
+        shop.world.kill_client(proposer.id);
+        shop.hire(second);
+    }
+    shop.trade(15);
+    shop.world.mend_all();
+    shop.trade(12);
+    shop.assert_paid_once();
+}
+
+/// BUG-3925. The west has the east's proposal, and not its settlement.
+#[test]
+fn a_standby_that_came_and_went_in_a_split_does_not_stop_a_new_groups_home() {
+    let mut shop = Shop::open(2, 1);
+    let easts = shop.world.nodes_of(EAST);
+    shop.world.delay_messages(Duration::from_millis(700), move |it| {
+        it.shipment().is_some() && easts.iter().any(|node| it.from == Party::Node(*node))
+    });
+    shop.hire(EAST);
+    while !shop.run(EAST, async |client| client.describe_group("pay").await.is_ok_and(|it| !it.is_moving)) {
+        shop.world.run_for(Duration::from_millis(10));
+    }
+    shop.world.isolate(EAST);
+    shop.world.clear_filter();
+    assert_eq!([EAST, WEST].map(|region| shop.describe(region).is_moving), [false, true]);
+    shop.run(WEST, async |client| join(&client).await.leave().await);
+    shop.world.mend_all();
+    for _ in 0..5 {
+        shop.trade(1);
+        assert!(!shop.describe(EAST).is_moving, "the home has stopped");
+    }
+    shop.wait(1);
+    shop.assert_paid_once();
+}
+
+#[test]
+fn a_group_that_two_regions_create_by_force_goes_on_in_one() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    let _workers = [EAST, WEST].map(|region| shop.hire_by_force(region, Start::Beginning));
     shop.trade(7);
     shop.heal_and_assert_that_repeats_are_named(EAST);
 }
@@ -374,12 +453,15 @@ fn regions_that_create_a_group_at_nearly_the_same_moment_pay_each_order_once() {
 }
 
 #[test]
-fn regions_that_create_a_group_wait_for_each_other_but_not_for_one_that_is_cut_off() {
+fn regions_that_create_a_group_wait_for_each_other_and_for_one_that_is_cut_off() {
     let mut shop = Shop::open(3, 1);
     shop.world.isolate(FAR);
     shop.trade(3);
     let _workers = [EAST, WEST].map(|region| shop.hire(region));
     shop.trade(6);
+    assert!(shop.payers().iter().all(Vec::is_empty));
+    shop.world.mend_all();
+    shop.trade(8);
     shop.assert_paid_once();
 }
 
@@ -493,7 +575,9 @@ fn a_group_can_be_forced_away_from_a_region_that_was_cut_off_while_it_asked_for_
     assert_eq!(shop.move_to(WEST, GroupMove::HereByForce), Ok(()));
     shop.hire(WEST);
     shop.trade(5);
-    shop.heal_and_assert_that_repeats_are_named(WEST);
+    shop.world.mend_all();
+    shop.trade(8);
+    assert_eq!(shop.payers(), [[WEST]; 28]);
 }
 
 /// BUG-3028.

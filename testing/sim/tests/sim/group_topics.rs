@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use sennit::{
-    Client, Context, GroupError, GroupMove, GroupOptions, GroupOrder, NewEntry, Start, Topic, Until,
+    Addressed, COMMIT_HEADER, Client, Context, GroupError, GroupMove, GroupOptions, GroupOrder, Member,
+    NewEntry, Start, Topic, Until,
 };
 use sennit_sim::{Process, Shape, World};
 use sennit_wire::Origin;
@@ -91,7 +92,9 @@ impl Market {
     /// Members join, die and pause, and the group moves. Returns the steps as they were done, and the most that worked at once.
     fn churn(mut self) -> (Vec<usize>, usize) {
         let mut workers = Vec::from([EAST; 2].map(|region| self.hire(region)));
-        self.world.run_for(Duration::from_secs(3));
+        self.world.run_for(Duration::from_secs(1));
+        self.run(EAST, async |client| client.move_group("all", GroupMove::HereByForce).await.unwrap());
+        self.world.run_for(Duration::from_secs(2));
         self.world.mend_all();
         self.trade(3);
         workers.extend([EAST, EAST, EAST, WEST, WEST].map(|region| self.hire(region)));
@@ -190,5 +193,82 @@ fn a_group_from_the_oldest_gets_each_atomic_entry_that_any_of_its_topics_has_kep
                 member.leave().await;
             }
         });
+    }
+}
+
+/// Appends a transfer from an account on the second of two shards to one on the first. Returns the payer.
+async fn transfer_to_a_lower_shard(client: &Client, ledger: &Topic) -> String {
+    let account_on = |number| {
+        (0..).map(|it| format!("account {it}")).find(|it| ledger.locate(it).here.number() == number).unwrap()
+    };
+    let (payer, payee) = (account_on(1), account_on(0));
+    let keys = [ledger.key(&payer), ledger.key(payee)];
+    client.session().append_atomic(keys, NewEntry::new("pay").key(&payer)).await.unwrap();
+    payer
+}
+
+async fn join_per_key(client: &Client, ledger: &Topic) -> Member {
+    let options = GroupOptions { order: Some(GroupOrder::PerKey), until: Until::End, ..Default::default() };
+    client.session().join_group("books", ledger, options).await.unwrap()
+}
+
+async fn take_all(member: &mut Member) -> Vec<String> {
+    let mut taken = Vec::new();
+    while let Some(entry) = member.next().await {
+        taken.push(String::from_utf8(entry.unwrap().data.into()).unwrap());
+    }
+    taken
+}
+
+/// BUG-5208.
+#[test]
+fn an_atomic_entry_goes_to_the_member_that_has_its_own_key() {
+    let mut market = Market::open(GroupOrder::PerKey, [[2, 1, 1]; 2]);
+    market.world.mend_all();
+    let mut members = market.run(EAST, async |client| {
+        let ledger = client.topic(NAMES[0]).await.unwrap();
+        let payer = transfer_to_a_lower_shard(&client, &ledger).await;
+        client.session().append(&ledger, NewEntry::new("close").key(payer)).await.unwrap();
+        [join_per_key(&client, &ledger).await, join_per_key(&client, &ledger).await]
+    });
+    market.world.run_for(Duration::from_secs(2));
+    members.sort_by_key(Member::shards);
+    let taken = market.run(EAST, async move |_| {
+        let [payees, payers] = &mut members;
+        [take_all(payees).await, take_all(payers).await]
+    });
+    assert_eq!(taken, [vec![], vec!["pay", "close"]]);
+}
+
+/// BUG-5208. A member of an earlier release has passed the entry on one shard. It delivered it only if that was the lowest.
+#[test]
+fn an_atomic_entry_that_an_earlier_release_has_begun_to_pass_comes_once() {
+    for (passed, due) in [(0, vec![]), (1, vec!["pay"])] {
+        let mut market = Market::open(GroupOrder::PerKey, [[2, 1, 1]; 2]);
+        market.world.mend_all();
+        let (log, place) = market.run(EAST, async move |client| {
+            let (session, ledger) = (client.session(), client.topic(NAMES[0]).await.unwrap());
+            join_per_key(&client, &ledger).await.leave().await;
+            transfer_to_a_lower_shard(&client, &ledger).await;
+            let mut reader = session.read(ledger.shard(passed), Start::Beginning, Until::End).await.unwrap();
+            while reader.next().await.transpose().unwrap().is_some() {}
+            (client.topic("_group.books").await.unwrap().id().shard(0), reader.bookmark())
+        });
+        // No application may set that header, so it is given its name once it is encoded.
+        let commit = NewEntry::new("").header(COMMIT_HEADER.replace('.', "!"), format!("7 0 {place}"));
+        let mut payload = Addressed::new([log], &commit).unwrap().payload.to_vec();
+        *payload.iter_mut().find(|byte| **byte == b'!').unwrap() = b'.';
+        let (old_member, mut unsent) = (market.world.new_client(EAST), Some(payload));
+        market.world.run_program(old_member, move |client, now, _| {
+            unsent.take().inspect(|it| drop(client.submit(now, &client.session(), log, it).unwrap()));
+        });
+        market.world.run_for(Duration::from_secs(1));
+        let taken = market.run(EAST, async |client| {
+            let ledger = client.topic(NAMES[0]).await.unwrap();
+            // Its plans stand for that commit, and are all that the next member reads.
+            join_per_key(&client, &ledger).await.leave().await;
+            take_all(&mut join_per_key(&client, &ledger).await).await
+        });
+        assert_eq!(taken, due);
     }
 }

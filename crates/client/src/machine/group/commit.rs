@@ -39,7 +39,7 @@ impl MemberCore {
         result: Option<(Vec<ShardSet>, &impl AsEntry)>,
     ) -> Result<(), GroupError> {
         let result = result.map(|(sets, entry)| CommitResult::new(client, sets, entry));
-        if self.commit.is_some() || self.committed.is_some() {
+        if self.has_untaken_commit() {
             // The caller stopped waiting for the last one, and has had no entry since. That outcome is no answer for
             // another result.
             let is_repeat = result.is_none() || result == self.result;
@@ -66,6 +66,11 @@ impl MemberCore {
         }
         self.result = result;
         Ok(())
+    }
+
+    /// Whether a commit has begun whose outcome no caller has taken.
+    pub fn has_untaken_commit(&self) -> bool {
+        self.commit.is_some() || self.committed.is_some()
     }
 
     /// Until the next entry, a commit is a repeat of the last. No other error may then hide that it may be stored.
@@ -99,6 +104,7 @@ impl MemberCore {
             member: self.id,
             generation: self.log.generation,
             start: Some(self.stored_row().start()),
+            heeds_keys: true,
             place,
         };
         let entry = result.entry.clone().with_header(COMMIT_HEADER, &commit.format(self.log_shard));

@@ -63,7 +63,7 @@ impl MemberCore {
                 self.is_start_unplanned = false;
                 self.leadership.owes_digest |= author == self.id && self.is_large();
                 self.options.requires_start &=
-                    !self.has_planned || self.claim().is_some_and(Claim::is_creating);
+                    !self.has_planned || self.claim().is_some_and(Claim::may_drop_starts);
                 let had = self.shards.len();
                 self.handle_plan(client, now)?;
                 // Another member takes only some of its shards if it knows of a count that this one does not.

@@ -15,11 +15,13 @@
 //! but not its settlement, which the member's round trip then brings. So a move that has been settled is never undone by a
 //! member that had only seen it begin.
 //!
-//! A new group begins with a [proposal](Claim::proposed), which is settled after one round trip with every region in
-//! reach. Of two regions that propose, at least one so hears of the other. It loses, or its proposal becomes a request.
-//! The winner drops the other starts as it settles, so no join returns while the group [is being created](Claim::is_creating).
+//! A new group begins with a [proposal](Claim::proposed), which is settled after one round trip with
+//! [every region](Claim::awaiting_all). Of two regions that propose, at least one so hears of the other. It loses, or its
+//! proposal becomes a request. The winner [drops the other starts](Claim::may_drop_starts) as it settles, so no join returns
+//! before then. A member that cannot wait [contests the creation](Claim::contest_creation), which keeps them all.
 //!
-//! Two regions work at once only after a [forced](Claim::forced) claim, or proposals on both sides of a split.
+//! Two regions work at once only after a [forced](Claim::forced) claim. Kafka's groups may repeat records, and so also
+//! settle a proposal on each side of a split.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -87,12 +89,29 @@ impl Claim {
 
     /// What a member in `here` logs to get the group. An operator's [request](Self::request) beats it.
     pub fn ask(self, here: Origin) -> Self {
-        // Only a later term ends a creation.
+        // A Kafka group's creation ends only in a later term.
         if !self.is_requested() || self.is_creating() {
             return self.request(here);
         }
         let (awaited, round) = (self.may_have_worked() & !bit(here), self.round().saturating_add(1));
         Self { term: self.term, home: Home::Region(here), stage: Stage::Contested { awaited, round } }
+    }
+
+    /// What a member in `here` logs to get a native group that [is being created](Self::is_creating). It loses to a
+    /// settlement that has yet to arrive.
+    pub fn contest_creation(self, here: Origin) -> Self {
+        let stage = Stage::Contested { awaited: !bit(here), round: self.round().saturating_add(1) };
+        Self { term: self.term, home: Home::Region(here), stage }
+    }
+
+    /// The same, for a native group. While that is being created, any region may turn out to have it, and not only a rival.
+    pub fn awaiting_all(self) -> Self {
+        match self.home {
+            Home::Region(home) if self.may_drop_starts() => {
+                Self { stage: Stage::Requested(!bit(home)), ..self }
+            }
+            _ => self,
+        }
     }
 
     /// Gives the group to `home` at once, whoever may be working.
@@ -122,6 +141,11 @@ impl Claim {
     /// Whether it is a request for a new group, with or without rivals. No work was done under it, or before it.
     pub fn is_creating(self) -> bool {
         self.term == 0 && self.is_requested()
+    }
+
+    /// Whether it is a creation that nobody has contested. Only the start of the region that settles it then counts.
+    pub fn may_drop_starts(self) -> bool {
+        self.term == 0 && matches!(self.stage, Stage::Requested(_))
     }
 
     /// Whether a member elsewhere must leave the group alone, unless its home is retired.

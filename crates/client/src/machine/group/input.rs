@@ -6,6 +6,7 @@ use sennit_wire::{EpochVector, ShardSet, Time};
 
 use super::lazy_reader::LazyReader;
 use super::log::MemberId;
+use super::places::key_shards;
 use super::{Delivered, Input, MemberCore, SESSION_TIMEOUT};
 use crate::machine::{ClientCore, Entry, Start, Until};
 use crate::{GroupError, ReadError, TopicError};
@@ -106,8 +107,9 @@ impl MemberCore {
             let Input { reader, start, began, .. } = self.input.as_mut().expect("it is still open");
             let skips = &self.log.state.as_ref().expect("an owner has read a plan").notes.skips;
             let is_mine = |entry: &Entry| {
+                let home = start.unread_home(entry, &key_shards(entry, self.topics.topics()));
                 !skips.contains_key(&entry.stamp)
-                    && start.unread_home(entry).is_some_and(|home| self.shards.binary_search(&home).is_ok())
+                    && home.is_some_and(|it| self.shards.binary_search(&it).is_ok())
             };
             match fetched.and_then(|()| reader.take_up_to(limit, &mut entries)) {
                 Ok(()) => {

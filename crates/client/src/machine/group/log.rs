@@ -17,7 +17,7 @@
 //! Plans and commits of an earlier generation, which another region can still send,
 //! move no place. But after a reset, their claims and their overlaps still count.
 //!
-//! Regions that create a group in a split may give it different topics. The list of names that sorts first wins.
+//! Regions that create a group at once may give it different topics. The list of names that sorts first wins.
 //! On the topics that both have, the other's start counts, and its work is reported and done again.
 //!
 //! A member's token can append anything here, and nodes and operators' commands read it. So a record counts only if it
@@ -44,7 +44,7 @@ use super::gap::Gap;
 use super::home::{Claim, Home};
 use super::lazy_reader::LazyReader;
 use super::places::{Places, StartId};
-use super::progress::{Progress, StoredProgress};
+use super::progress::{KeylessHomes, Progress, StoredProgress};
 use super::subscription::{Subscription, parse_topics, plain_names, possible_shards};
 use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, SessionState, Start, Until};
@@ -173,6 +173,8 @@ struct Summary {
     resets: Resets,
     rosters: BTreeMap<Origin, Roster>,
     gap: Gap,
+    /// None in a plan that was stored before format 9.
+    keyless_homes: Trailing<Option<KeylessHomes>>,
 }
 
 /// The members in another region's last plan.
@@ -338,6 +340,7 @@ impl GroupState {
                 (progress, Resets::default())
             }
         };
+        let progress = progress.with_keyless_homes(plan.summary().and_then(|it| it.keyless_homes.0.as_ref()));
         Self { notes: plan.notes().clone(), resets, ..Self::new(&plan.topics, progress, terms) }
     }
 
@@ -865,11 +868,17 @@ impl GroupLog {
     fn apply(&mut self, here: Origin, entry: &Entry) -> GroupEvent {
         let (is_local, before) = (entry.origin() == here, self.generation);
         let event = match (entry.header(COMMIT_HEADER).and_then(Commit::parse), decode(entry)) {
-            (Some(Commit { member, generation, start, place }), _) if generation == self.generation => {
+            (Some(Commit { member, generation, start, heeds_keys, place }), _)
+                if generation == self.generation =>
+            {
                 if let Some(state) = &mut self.state {
                     if let Some(start) = start.or_else(|| state.progress.legacy_start_in(entry.origin())) {
                         state.apply_commit(entry.origin(), start, &place);
-                        state.progress.note_commit(entry.stamp, state.terms.claim.home);
+                        let home = state.terms.claim.home;
+                        state.progress.note_commit(entry.stamp, home);
+                        if !heeds_keys {
+                            state.progress.row_for_commits(entry.origin(), home).note_keyless_homes(&place);
+                        }
                     }
                     state.terms.note_work(entry.origin(), &place, time_ms(entry));
                 }
@@ -1025,9 +1034,11 @@ impl GroupLog {
         state.add_skips([]);
         let (mut terms, mut notes) = (state.terms, state.notes);
         notes.hosts.retain(|id, _| owners.contains_key(id));
-        let (places, progress) = state.progress.store(claim.home, self.regions);
+        let (places, progress, keyless_homes) = state.progress.store(claim.home, self.regions);
         terms.set_claim(claim, &places);
-        let summary = Summary { progress, resets: state.resets, rosters: state.rosters, gap: self.gap };
+        let keyless_homes = Trailing(Some(keyless_homes));
+        let summary =
+            Summary { progress, resets: state.resets, rosters: state.rosters, gap: self.gap, keyless_homes };
         Assignment {
             author,
             generation: self.generation,

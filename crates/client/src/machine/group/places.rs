@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use ring::digest;
 use sennit_wire::{
-    Bookmark, BookmarkPart, ClusterId, MAX_TOPIC_SHARDS, PerOrigin, Shard, Stamp, TopicId, Wire,
+    Bookmark, BookmarkPart, ClusterId, MAX_TOPIC_SHARDS, PerOrigin, Shard, Shards, Stamp, TopicId, Wire,
 };
 
-use crate::machine::Entry;
+use crate::machine::{Entry, Topic};
 
 const TOPIC_ROWS: usize = MAX_TOPIC_SHARDS as usize;
 
@@ -74,22 +74,28 @@ impl Places {
     /// Passes the work that a rival did from `start` to `end`, for each shard and origin on which it has come to that. These
     /// places were reached from `own_start`. All four have the same topics.
     ///
-    /// Where `own_start` is beyond the rival's end, the rival has left atomic entries undone that it passed on later shards.
+    /// Where `own_start` is beyond the rival's end, the rival has left atomic entries undone that it passed on other shards.
     /// They are due there, so those shards must first come as far as there can be one.
     pub fn pass_over(&mut self, own_start: &Self, start: &Self, end: &Self) {
         let mut undone = PerOrigin::<Stamp>::default();
+        let is_new =
+            |table: &[Arc<_>], index: usize| index == 0 || !Arc::ptr_eq(&table[index - 1], &table[index]);
+        for index in
+            (0..self.table.len()).filter(|it| is_new(&own_start.table, *it) || is_new(&end.table, *it))
+        {
+            let (began, done) = (own_start.table[index].place(), end.table[index].place());
+            for (origin, began) in began.iter().filter(|(origin, began)| done[*origin] < *began) {
+                undone[origin] = undone[origin].max(began);
+            }
+        }
         let mut first = 0;
         while first < self.table.len() {
-            let tables = [&self.table, &own_start.table, &start.table, &end.table];
+            let tables = [&self.table, &start.table, &end.table];
             let is_alike = |index: &usize| tables.iter().all(|it| Arc::ptr_eq(&it[first], &it[*index]));
             let next = first + (first..self.table.len()).take_while(is_alike).count();
             let (mut place, mut to) = (self.table[first].on(Vec::new()), end.table[first].on(Vec::new()));
             let (reached, mut needed) = (place.place(), start.table[first].place());
             needed.merge(&undone);
-            let (began, done) = (own_start.table[first].place(), to.place());
-            for (origin, began) in began.iter().filter(|(origin, began)| done[*origin] < *began) {
-                undone[origin] = undone[origin].max(began);
-            }
             for (origin, from) in needed.iter() {
                 if reached[origin] < from {
                     (to.delivered[origin], to.began[origin], to.anchors[origin]) = Default::default();
@@ -136,11 +142,11 @@ impl Places {
         Bookmark::from_parts(self.cluster, parts).expect("a group has a topic")
     }
 
-    /// The entry's **home shard**, in a group that started here. That is the lowest of its shards in the topics, but for those
-    /// on which the group began beyond it, as it may from a trim or a joined bookmark. Only its owner delivers the entry,
-    /// so an atomic entry comes to the group once (G4).
-    pub fn home_of(&self, entry: &Entry) -> Option<Shard> {
-        entry.shards().iter().copied().find(|shard| self.is_before(entry.stamp, *shard))
+    /// The entry's **home shard**, in a group that started here. That is the lowest of its [`key_shards`], or else of its
+    /// others in the topics. Those on which the group began beyond it, as it may from a trim or a joined bookmark, do not count.
+    /// Only its owner delivers the entry, so an atomic entry comes to the group once (G4).
+    pub fn home_of(&self, entry: &Entry, key_shards: &[Shard]) -> Option<Shard> {
+        key_shards.iter().chain(entry.shards()).copied().find(|shard| self.is_before(entry.stamp, *shard))
     }
 
     /// Whether the shard is one of the topics', and its place has yet to pass the stamp.
@@ -158,6 +164,16 @@ impl Places {
         let topic = self.topics.binary_search(&shard.topic()?).ok()?;
         Some(&self.table[topic * TOPIC_ROWS + shard.number() as usize])
     }
+}
+
+/// Those of an atomic entry's shards that its own key chose in these topics, ascending. Each topic must have been looked up
+/// since the entry was admitted. No later raise changes them.
+pub fn key_shards<'a>(entry: &Entry, topics: impl IntoIterator<Item = &'a Topic>) -> Shards {
+    let Some(key) = (entry.shards().len() > 1).then(|| entry.key()).flatten() else { return Shards::new() };
+    let mut shards = Shards::from_iter(topics.into_iter().map(|it| it.shard_of_key_at(key, entry.stamp)));
+    shards.retain(|shard| entry.shards().contains(shard));
+    shards.sort_unstable();
+    shards
 }
 
 /// Where the part's shards are in the table of these topics.

@@ -36,10 +36,10 @@ impl Stretch {
         stretch
     }
 
-    fn has(&self, entry: &Entry) -> bool {
+    fn has(&self, entry: &Entry, key_shards: &[Shard]) -> bool {
         let is_within =
             |home| self.start.is_before(entry.stamp, home) && !self.reached.is_before(entry.stamp, home);
-        self.start.home_of(entry).is_some_and(is_within)
+        self.start.home_of(entry, key_shards).is_some_and(is_within)
     }
 }
 
@@ -50,11 +50,14 @@ pub struct Row {
     main: Stretch,
     rivals: Vec<Stretch>,
     floor: Option<Places>,
+    /// As far as work from before format 9 has come on any shard. That chose homes with no regard to keys, and the entries up
+    /// to here must keep theirs, or one that was passed on its key's shard would never be delivered.
+    keyless_homes_to: PerOrigin<Stamp>,
 }
 
 impl Row {
     fn new(main: Stretch) -> Self {
-        Self { main, rivals: Vec::new(), floor: None }
+        Self { main, rivals: Vec::new(), floor: None, keyless_homes_to: PerOrigin::default() }
     }
 
     /// Where a member goes on from.
@@ -78,15 +81,24 @@ impl Row {
     }
 
     /// The entry's [home shard](Places::home_of), if the group has yet to have the entry.
-    pub fn unread_home(&self, entry: &Entry) -> Option<Shard> {
-        let home = self.main.start.home_of(entry)?;
+    pub fn unread_home(&self, entry: &Entry, key_shards: &[Shard]) -> Option<Shard> {
+        let home = self.main.start.home_of(entry, self.preferred_homes(entry, key_shards))?;
         let is_unread = self.places().is_before(entry.stamp, home);
-        (is_unread && !self.has_rival_done(entry)).then_some(home)
+        (is_unread && !self.has_rival_done(entry, key_shards)).then_some(home)
     }
 
     /// Whether the entry was committed from another start.
-    pub fn has_rival_done(&self, entry: &Entry) -> bool {
-        self.rivals.iter().any(|rival| rival.has(entry))
+    pub fn has_rival_done(&self, entry: &Entry, key_shards: &[Shard]) -> bool {
+        self.rivals.iter().any(|rival| rival.has(entry, self.preferred_homes(entry, key_shards)))
+    }
+
+    fn preferred_homes<'a>(&self, entry: &Entry, key_shards: &'a [Shard]) -> &'a [Shard] {
+        if entry.stamp <= self.keyless_homes_to[entry.origin()] { &[] } else { key_shards }
+    }
+
+    /// Notes that a member from before format 9 has come to this place.
+    pub fn note_keyless_homes(&mut self, reached: &Bookmark) {
+        reached.parts().iter().for_each(|part| self.keyless_homes_to.merge(&part.place()));
     }
 
     /// Whether that may be so of some that follow the places.
@@ -124,6 +136,7 @@ impl Row {
             }
         }
         self.floor = self.floor.take().into_iter().chain(other.floor).reduce(|one, other| one.lowest(&other));
+        self.keyless_homes_to.merge(&other.keyless_homes_to);
         self.choose_main();
         self.pass_rivals();
         self.rivals.truncate(MAX_RIVALS);
@@ -181,6 +194,9 @@ pub struct StoredProgress {
     first_regions: u8,
     legacy_starts: BTreeMap<Origin, StartId>,
 }
+
+/// For each row that has them, [how far its homes ignore keys](Row::keyless_homes_to). None is the shared row.
+pub type KeylessHomes = BTreeMap<Option<Origin>, PerOrigin<Stamp>>;
 
 /// The stamp of each region's last commit. They tell whose work a row has that another lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -263,8 +279,20 @@ impl Progress {
         }
     }
 
+    /// Takes in what a plan has beside its [`StoredProgress`]. One from before format 9 has nothing there.
+    pub fn with_keyless_homes(mut self, stored: Option<&KeylessHomes>) -> Self {
+        let own = self.own.iter_mut().map(|(region, row)| (Some(*region), row));
+        for (region, row) in own.chain([(None, &mut self.shared)]) {
+            match stored {
+                Some(stored) => row.keyless_homes_to = stored.get(&region).copied().unwrap_or_default(),
+                None => row.note_keyless_homes(&row.furthest()),
+            }
+        }
+        self
+    }
+
     /// This region's places and all the rest, for a plan that gives the group this home, in a cluster of so many regions.
-    pub fn store(mut self, home: Home, regions: u8) -> (Bookmark, StoredProgress) {
+    pub fn store(mut self, home: Home, regions: u8) -> (Bookmark, StoredProgress, KeylessHomes) {
         let authors = (home == Home::EveryRegion).then_some(self.here);
         match authors {
             Some(here) => _ = self.own_row(here),
@@ -288,13 +316,17 @@ impl Progress {
             legacy_starts: self.legacy_starts.clone(),
         };
         let own = self.own.iter().map(|(region, row)| (Some(*region), row));
+        let mut keyless_homes = KeylessHomes::new();
         for (region, row) in own.chain([(None, &self.shared)]) {
+            if row.keyless_homes_to != PerOrigin::default() {
+                keyless_homes.insert(region, row.keyless_homes_to);
+            }
             for stretch in row.stretches().skip(usize::from(region == authors)) {
                 let reached = Framed(stretch.reached.bookmark());
                 stored.others.push(StoredStretch { row: region, start: start_of(stretch), reached });
             }
         }
-        (self.row().places().bookmark(), stored)
+        (self.row().places().bookmark(), stored, keyless_homes)
     }
 
     /// This region's.
@@ -460,10 +492,12 @@ mod tests {
             part.delivered[east] = Stamp::end_of(Epoch(epoch));
             Bookmark::new(ClusterId(1), part)
         };
-        let load = |here, author, (places, stored)| {
+        let load = |here, author, (places, stored, _)| {
             Progress::load(here, vec![topic], (author, claim.home), &places, &stored)
         };
-        let old = |here, author, epoch| load(here, author, (place(epoch), StoredProgress::default()));
+        let old = |here, author, epoch| {
+            load(here, author, (place(epoch), StoredProgress::default(), KeylessHomes::new()))
+        };
         let upgraded = load(central, east, old(east, central, 5).store(claim.home, 3));
         let mut plans = [old(central, east, 4), old(central, far, 9), upgraded];
         for _ in 0..plans.len() {

@@ -22,6 +22,8 @@ pub enum Standby {
     ForRegion(String),
     /// The group is moving to its region, which awaits the last commits from elsewhere.
     ForCommits,
+    /// The group is new here, and this other region has yet to answer. It may have the group already.
+    ForAnswer(String),
 }
 
 impl fmt::Display for Standby {
@@ -30,6 +32,7 @@ impl fmt::Display for Standby {
             Self::ForMember => f.write_str("every shard is with another member"),
             Self::ForRegion(region) => write!(f, "the group works in {region}"),
             Self::ForCommits => f.write_str("the group is moving here, and awaits its last commits"),
+            Self::ForAnswer(region) => GroupError::Unheard { region: region.clone() }.fmt(f),
         }
     }
 }
@@ -50,8 +53,8 @@ pub(super) enum RoundTrip {
         is_sent: bool,
     },
     Done,
-    /// A region is out of reach, so the group's creation cannot be settled. The member asks for the group instead, which ends
-    /// the race with every start kept, so that its join can return.
+    /// The group's creation cannot be settled in time. The member contests it, which keeps every start, so that its join can
+    /// return. It then stands by.
     Abandoned,
 }
 
@@ -60,8 +63,9 @@ impl RoundTrip {
         matches!(self, Self::Starting { is_sent: false } | Self::Reading { is_sent: false })
     }
 
+    /// A contest is leased, and only a recent heartbeat gives a standby its lease.
     pub fn awaits_echo(&self) -> bool {
-        matches!(self, Self::Starting { .. } | Self::Reading { .. })
+        matches!(self, Self::Starting { .. } | Self::Reading { .. } | Self::Abandoned)
     }
 
     pub fn handle_sent(&mut self) {
@@ -83,6 +87,9 @@ impl MemberCore {
     /// Why it has no shards. None if it has some, or has ended.
     pub fn standby(&self, client: &ClientCore) -> Option<Standby> {
         let claim = self.claim().filter(|_| self.shards.is_empty() && !self.has_ended())?;
+        if let Some(region) = self.unheard_region.clone().filter(|_| claim.is_creating()) {
+            return Some(Standby::ForAnswer(region));
+        }
         Some(match claim.other_home(self.here) {
             Some(home) => Standby::ForRegion(client.view.region_name(home)),
             None if claim.is_requested() => Standby::ForCommits,
@@ -114,9 +121,16 @@ impl MemberCore {
         let Some(state) = &self.log.state else { return Ok(()) };
         let claim = state.terms.claim;
         let is_attended = state.is_attended && now - self.home_heard_at < SESSION_TIMEOUT;
+        if claim.may_drop_starts() && self.has_given_up_on_creation(client, now) {
+            if !matches!(self.round_trip, Some(RoundTrip::Abandoned)) {
+                self.end_round_trip(client);
+                (self.round_trip, self.needs_review) = (Some(RoundTrip::Abandoned), true);
+            }
+            return Ok(());
+        }
         let regions = match claim.other_home(self.here) {
             Some(home) if !is_attended => vec![home],
-            None if claim.is_requested() => claim.awaited(),
+            None if claim.is_requested() => claim.awaiting_all().awaited(),
             _ => {
                 self.end_round_trip(client);
                 return Ok(());
@@ -131,7 +145,6 @@ impl MemberCore {
         {
             // With no epoch to wait for, only a retired region counts as heard.
             let hear = HearFromRegions::new((!claim.is_reserved()).then_some(since), None).only(&regions);
-            let hear = if claim.is_proposed() { hear.within_reach() } else { hear };
             *trip = RoundTrip::Hearing(since, Box::new(client.begin(now, hear)));
         }
         let RoundTrip::Hearing(since, hearing) = trip else { return Ok(()) };
@@ -139,22 +152,32 @@ impl MemberCore {
         match heard {
             None => client.wake_on_mail(hearing.mailbox(), waker),
             Some(Ok(())) if claim.is_proposed() => *trip = RoundTrip::Reading { is_sent: false },
-            // It is not known to be cut off, and may have the group (promise 14).
-            Some(Err(region)) if claim.is_proposed() => {
-                tracing::warn!(region, "a new group waits for a region's answer; see `sennit status`");
-                *trip = RoundTrip::Paused(*since, now + SESSION_TIMEOUT / 3);
-            }
             Some(Ok(())) if claim.other_home(self.here).is_none() && !self.has_outwaited_leases => {
                 *trip = RoundTrip::Outwaiting(now + LEASE_WAIT)
             }
             Some(Ok(())) => *trip = RoundTrip::Reading { is_sent: false },
             Some(Err(region)) if self.options.until == Until::End => {
-                return Err(GroupError::Elsewhere { region });
+                return Err(match claim.is_creating() {
+                    true => GroupError::Unheard { region },
+                    false => GroupError::Elsewhere { region },
+                });
             }
-            Some(Err(_)) if claim.is_creating() => (*trip, self.needs_review) = (RoundTrip::Abandoned, true),
-            Some(Err(_)) => *trip = RoundTrip::Paused(*since, now + SESSION_TIMEOUT / 3),
+            Some(Err(region)) => {
+                *trip = RoundTrip::Paused(*since, now + SESSION_TIMEOUT / 3);
+                if claim.is_creating() && self.unheard_region.as_ref() != Some(&region) {
+                    tracing::warn!("{}", GroupError::Unheard { region: region.clone() });
+                    self.unheard_region = Some(region);
+                    waker.wake_by_ref();
+                }
+            }
         }
         Ok(())
+    }
+
+    /// It decides only when the join returns, and never who may work. A round trip that is under way has a timeout of its own.
+    fn has_given_up_on_creation(&self, client: &ClientCore, now: Time) -> bool {
+        let is_asking = matches!(self.round_trip, Some(RoundTrip::Hearing(..)));
+        self.unheard_region.is_some() || !is_asking && now - self.joined_at >= client.view.tuning.timeout
     }
 
     /// The claim that its next plan would have. None if it must write no plan.
@@ -162,8 +185,9 @@ impl MemberCore {
         let is_heard = matches!(self.round_trip, Some(RoundTrip::Done)) && !is_leaving;
         match claim.other_home(self.here) {
             _ if matches!(self.round_trip, Some(RoundTrip::Abandoned)) => {
-                (!is_leaving).then(|| claim.request(self.here))
+                (!is_leaving).then(|| claim.contest_creation(self.here))
             }
+            Some(_) if claim.is_creating() => is_heard.then(|| claim.contest_creation(self.here)),
             Some(_) => is_heard.then(|| claim.ask(self.here)),
             None if self.log.state.is_none() => Some(claim),
             None => (is_heard || !claim.is_requested()).then(|| claim.settled()),

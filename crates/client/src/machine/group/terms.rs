@@ -50,7 +50,7 @@ impl Terms {
     pub fn start_settled_by(&self, claim: Claim) -> Option<&Bookmark> {
         self.forks
             .root_of(claim.home)
-            .filter(|_| self.claim.is_creating() && claim.term == 0 && !claim.is_requested())
+            .filter(|_| self.claim.may_drop_starts() && claim.term == 0 && !claim.is_requested())
     }
 
     /// Notes a reset to these places.

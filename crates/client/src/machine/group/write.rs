@@ -45,7 +45,7 @@ impl MemberCore {
                 self.round_trip.iter_mut().for_each(|trip| trip.handle_echo(stamp));
                 // While the group is being created, a rival with a later start may still win.
                 self.has_joined |=
-                    self.claim().is_some_and(|it| !it.lets_work(self.here) && !it.is_creating());
+                    self.claim().is_some_and(|it| !it.lets_work(self.here) && !it.may_drop_starts());
                 (self.echoed_at, self.needs_review) = (self.heartbeat_at, true)
             }
             AppendState::Behind(_) => {
@@ -143,7 +143,7 @@ impl MemberCore {
             self.heartbeat_at = now;
         }
         client.ctx(self.mailbox, now).has_come(self.heartbeat_at + HEARTBEAT_INTERVAL)
-            || is_elsewhere && !self.has_joined && !self.claim().is_some_and(Claim::is_creating)
+            || is_elsewhere && !self.has_joined && !self.claim().is_some_and(Claim::may_drop_starts)
             || self.round_trip.as_ref().is_some_and(RoundTrip::wants_heartbeat)
     }
 

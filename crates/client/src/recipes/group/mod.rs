@@ -206,7 +206,10 @@ impl Member {
                 Ok(()) => driver.client.localize(&mut sets).await,
                 failed => failed,
             };
-            if let Err(error) = looked_up {
+            // The repeat of a commit that is still under way must get that one's outcome.
+            if let Err(error) = looked_up
+                && !driver.machine.lock().has_untaken_commit()
+            {
                 driver.with(|member, client, _, _| member.rewind(client));
                 driver.machine.lock().check_last_outcome_is_known()?;
                 return Err(error.into());

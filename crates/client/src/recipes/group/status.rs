@@ -11,7 +11,7 @@ use serde::Serialize;
 use tokio::sync::OnceCell;
 
 use super::{MAX_DESCRIBED_AT_ONCE, is_gone};
-use crate::machine::{Follow, GroupLog, GroupState, Home};
+use crate::machine::{Follow, GroupLog, GroupState, Home, key_shards};
 use crate::offsets::Totals;
 use crate::{Client, Entry, GroupError, GroupOrder, MemberId, ReadError, Start, Topic, Until};
 
@@ -128,7 +128,7 @@ impl GroupPlace {
     /// Whether the group has yet to be given the entry. A reader of the bookmark also gets skipped entries, and
     /// atomic ones that were committed on another shard.
     pub fn is_pending(&self, entry: &Entry) -> bool {
-        self.state.progress.row().unread_home(entry).is_some()
+        self.state.progress.row().unread_home(entry, &key_shards(entry, &self.topics)).is_some()
             && !self.state.notes.skips.contains_key(&entry.stamp)
     }
 }
@@ -287,8 +287,8 @@ impl Client {
         while entries < MAX_SAMPLED_ENTRIES && bytes < MAX_SAMPLED_BYTES {
             let Some(entry) = reader.next().await.transpose()? else { return Ok(()) };
             (entries, bytes) = (entries + 1, bytes + entry.bytes());
-            let is_due =
-                |shard: &&Shard| row.places().is_before(entry.stamp, **shard) && !row.has_rival_done(&entry);
+            let is_done = row.has_rival_done(&entry, &key_shards(&entry, topics));
+            let is_due = |shard: &&Shard| row.places().is_before(entry.stamp, **shard) && !is_done;
             for shard in entry.shards().iter().filter(is_due) {
                 status.add_lag(rows.get(shard), 1);
                 let is_first = begun.insert((*shard, entry.origin()));

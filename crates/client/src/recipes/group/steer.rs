@@ -8,7 +8,7 @@ use sennit_wire::{GroupLife, Origin, Stamp, Wire};
 use super::Loaded;
 use crate::machine::{
     Claim, GroupRecord, GroupState, HearFromRegions, Home, LEASE_WAIT, MAX_SKIPS, SESSION_TIMEOUT, Sleep,
-    Tolerance,
+    Tolerance, key_shards,
 };
 use crate::{Client, GroupError, MemberId, ReadError, Start, Until};
 
@@ -87,8 +87,9 @@ impl Client {
                 _ => return Err(GroupError::NoSuchEntry(stamp)),
             }
         };
+        let key_shards = key_shards(&entry, &self.topics_of(state).await?);
         let mut rows = self.origins().map(|region| state.progress.row_of(region));
-        let Some(home) = rows.find_map(|row| row.unread_home(&entry)) else { return Ok(false) };
+        let Some(home) = rows.find_map(|row| row.unread_home(&entry, &key_shards)) else { return Ok(false) };
         if state.pending_skips().len() >= MAX_PENDING_SKIPS {
             return Err(GroupError::TooManySkips);
         }
@@ -153,7 +154,7 @@ impl Client {
                 loaded.read_to_new_mark().await?;
             }
             let state = loaded.log.state.clone().ok_or_else(|| GroupError::Unknown(name.into()))?;
-            let claim = state.terms.claim;
+            let claim = state.terms.claim.awaiting_all();
             let next = if claim.home == home && !claim.is_requested() {
                 return Ok(());
             } else if to != GroupMove::Here {
@@ -187,7 +188,7 @@ impl Client {
         self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
     }
 
-    /// The round trip of a [proposal](Claim::proposed). In a split, it waits only for the regions on this side.
+    /// The round trip of a Kafka group's [proposal](Claim::proposed). In a split, it waits only for the regions on this side.
     pub async fn hear_from_regions_in_reach(&self, mark: Stamp) -> Result<(), GroupError> {
         let hear = HearFromRegions::new(Some(mark.epoch()), None).within_reach();
         self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })

@@ -60,7 +60,7 @@ fn hire_behind_a_slow_relay(bytes_per_s: u64) {
 }
 
 /// Cuts the direct links between two regions.
-fn part(world: &mut World, one: Origin, other: Origin) {
+pub fn part(world: &mut World, one: Origin, other: Origin) {
     for one in world.nodes_of(one).into_iter().map(Party::Node) {
         for other in world.nodes_of(other).into_iter().map(Party::Node) {
             world.cut(one, other);
@@ -98,7 +98,7 @@ fn a_creation_that_waits_for_a_region_in_reach_can_be_forced() {
 }
 
 #[test]
-fn a_creation_that_waits_for_a_region_in_reach_goes_on_once_that_is_down() {
+fn a_creation_that_waits_for_a_region_goes_on_once_that_is_retired() {
     let mut shop = Shop::open(2, 1);
     shop.hold_up_east();
     shop.order(EAST);
@@ -106,8 +106,23 @@ fn a_creation_that_waits_for_a_region_in_reach_goes_on_once_that_is_down() {
     shop.order(WEST);
     shop.wait(25);
     shop.world.destroy_region(EAST);
+    shop.run(WEST, hear_as_a_kafka_group);
+    shop.wait(8);
+    assert_eq!(shop.payers(), [vec![], vec![]]);
+    shop.world.order(WEST, AdminCommand::Retire(EAST));
     shop.wait(8);
     assert_eq!(shop.payers(), [vec![], vec![WEST]]);
+}
+
+/// Returns once a new Kafka group could begin. That does without a region beyond a split.
+async fn hear_as_a_kafka_group(client: Client) {
+    loop {
+        if let Ok(mark) = client.session().append(2, "mark").await
+            && client.hear_from_regions_in_reach(mark).await.is_ok()
+        {
+            return;
+        }
+    }
 }
 
 impl Shop {
@@ -150,7 +165,7 @@ fn a_group_is_created_beside_a_region_whose_disks_are_full() {
 }
 
 #[test]
-fn a_group_is_created_with_one_region_retired_and_another_cut_off() {
+fn with_one_region_retired_and_another_cut_off_only_a_kafka_group_is_created() {
     for regions in [3, 4] {
         let mut shop = Shop::open(regions, 1);
         shop.world.destroy_region(FAR);
@@ -159,8 +174,12 @@ fn a_group_is_created_with_one_region_retired_and_another_cut_off() {
         shop.world.isolate(EAST);
         shop.wait(3);
         shop.order(WEST);
-        shop.hire(WEST);
+        let member = shop.hire(WEST);
+        let kafka = shop.world.spawn(&member, hear_as_a_kafka_group(member.client()));
         shop.wait(4);
+        assert_eq!((kafka.is_ready(), shop.payers()), (true, vec![vec![]]));
+        shop.world.mend_all();
+        shop.wait(8);
         assert_eq!(shop.payers(), [[WEST]]);
     }
 }
@@ -265,8 +284,10 @@ fn hire_while_copying(
     cut_again(&mut shop.world);
     shop.wait(1);
     let member = shop.hire(WEST);
+    let kafka = shop.world.spawn(&member, hear_as_a_kafka_group(member.client()));
     meanwhile(&mut shop.world, &member);
     shop.wait(12);
+    assert!(!kafka.is_ready(), "a Kafka group would have been created anew");
     assert!(
         shop.run(WEST, async |client| client.describe_group("pay").await.unwrap().is_home()),
         "it caught up too soon"
@@ -275,4 +296,21 @@ fn hire_while_copying(
     shop.world.mend_all();
     shop.wait(20);
     shop.assert_paid_once();
+}
+
+/// BUG-3924. The west has proposed the group, and its member is paused before it can give up on the east's answer.
+#[test]
+fn a_join_that_finds_a_slow_creation_returns_at_its_timeout() {
+    let mut shape = Shape::plain(2);
+    shape.client.timeout = Duration::from_secs(2);
+    let mut shop = Shop::in_world(World::new(shape, 1));
+    shop.hold_up_east();
+    let proposer = shop.hire(WEST);
+    shop.wait(1);
+    shop.world.pause_client(proposer.id);
+    let worker = shop.world.new_process(EAST);
+    let client = worker.client();
+    let member = shop.world.spawn(&worker, async move { join(&client).await });
+    shop.wait(4);
+    assert!(member.is_ready(), "the join still waits");
 }

@@ -10,16 +10,16 @@ impl Shop {
     }
 }
 
-/// Both sides of a split create the group from the end, and the first one's member dies. Returns the second's.
+/// Both sides of a split create the group from the end by force, and the first one's member dies. Returns the second's.
 fn create_from_the_end_in_a_split(shop: &mut Shop, first: Origin, second: Origin) -> Process {
     shop.trade(1);
     shop.world.isolate(EAST);
-    let early = shop.hire_from(first, Start::End);
-    shop.wait(4);
+    let early = shop.hire_by_force(first, Start::End);
+    shop.wait(3);
     shop.trade(2);
     shop.world.kill_client(early.id);
-    let late = shop.hire_from(second, Start::End);
-    shop.wait(4);
+    let late = shop.hire_by_force(second, Start::End);
+    shop.wait(3);
     shop.trade(2);
     late
 }
@@ -38,6 +38,23 @@ fn a_group_that_two_regions_create_from_the_end_skips_and_repeats_nothing_since_
         shop.trade(12);
         let counts = shop.counts_of_payments();
         assert!(counts[..2] == [0, 0] && counts[2..].iter().all(|it| *it == 1), "payments: {counts:?}");
+    }
+}
+
+/// BUG-5201. Each join returns in the split, so each start must count.
+#[test]
+fn without_force_that_group_begins_at_the_heal_from_the_earlier_start() {
+    for (first, second) in [(EAST, WEST), (WEST, EAST)] {
+        let mut shop = Shop::open(2, 1);
+        shop.trade(1);
+        shop.world.isolate(EAST);
+        shop.run(first, async |client| join_from(&client, Start::End).await.leave().await);
+        shop.trade(2);
+        shop.hire_from(second, Start::End);
+        shop.trade(4);
+        shop.world.mend_all();
+        shop.wait(12);
+        assert_eq!(shop.counts_of_payments(), [vec![0; 2], vec![1; 12]].concat());
     }
 }
 
@@ -200,12 +217,13 @@ fn a_rival_start_that_is_ahead_on_one_shard_hides_no_atomic_entries() {
     shop.world.isolate(EAST);
     for (region, start) in [(EAST, Start::Oldest), (WEST, Start::Bookmark(uneven))] {
         shop.run(region, async move |client| {
-            let options = GroupOptions { start, until: Until::End, ..Default::default() };
+            let options = GroupOptions { start, ..Default::default() };
             let mut member = client
                 .session()
                 .join_group("pay", &client.topic("orders").await.unwrap(), options)
                 .await
                 .unwrap();
+            client.move_group("pay", GroupMove::HereByForce).await.unwrap();
             assert!(matches!(member.next().await, Some(Ok(_))));
             member.leave().await;
         });
@@ -237,7 +255,7 @@ fn what_a_rival_did_from_an_uneven_start_is_no_lag_and_may_be_trimmed() {
         shop.world.isolate(EAST);
         let due = u64::from(matches!(start, Start::Beginning));
         shop.run(EAST, async |client| join_from(&client, start).await.leave().await);
-        let rival = shop.hire_from(WEST, Start::Bookmark(uneven));
+        let rival = shop.hire_by_force(WEST, Start::Bookmark(uneven));
         shop.wait(4);
         shop.world.kill_client(rival.id);
         shop.world.mend_all();
@@ -257,8 +275,8 @@ fn a_rivals_work_is_no_lag_before_the_group_has_come_to_it() {
     shop.trade(1);
     shop.world.isolate(EAST);
     shop.run(EAST, async |client| join(&client).await.leave().await);
-    let rival = shop.hire_from(WEST, Start::End);
-    shop.wait(4);
+    let rival = shop.hire_by_force(WEST, Start::End);
+    shop.wait(3);
     [WEST; 2].into_iter().for_each(|region| shop.order(region));
     shop.wait(1);
     shop.world.kill_client(rival.id);
@@ -276,6 +294,7 @@ fn a_rival_with_other_topics_has_its_start_count_and_its_work_named() {
         shop.world.isolate(EAST);
         shop.run(loser, async |client| {
             let mut member = join(&client).await;
+            client.move_group("pay", GroupMove::HereByForce).await.unwrap();
             for _ in 0..2 {
                 member.next().await.unwrap().unwrap();
             }
@@ -323,8 +342,8 @@ fn the_work_of_a_loser_with_a_later_start_is_named_though_the_winner_has_no_memb
     [EAST; 2].into_iter().for_each(|region| shop.order(region));
     shop.wait(1);
     shop.world.isolate(EAST);
-    let winner = shop.hire(EAST);
-    shop.hire_from(WEST, Start::Stamp(shop.orders[1]));
+    let winner = shop.hire_by_force(EAST, Start::Beginning);
+    shop.hire_by_force(WEST, Start::Stamp(shop.orders[1]));
     shop.wait(4);
     shop.world.kill_client(winner.id);
     shop.world.mend_all();
