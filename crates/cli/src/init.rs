@@ -125,6 +125,9 @@ fn print_point(restored: &Restored) -> io::Result<()> {
         writeln!(io::stdout(), "  the bucket has lost {lost}")?;
     }
     let rewound = &restored.rewound;
+    if rewound.has_expired {
+        writeln!(io::stdout(), "  retention had passed that point, so every topic is empty")?;
+    }
     for topic in &rewound.undone_topics {
         writeln!(
             io::stdout(),

@@ -405,11 +405,7 @@ pub fn judge_restore(world: &mut World, snapshot: &Snapshot, source: Origin) -> 
         Backup::find_all(backup).is_ok_and(|all| all.iter().any(|it| it.folder().region == source));
     let restored = match world.restore_with(backup, source, false) {
         Ok(restored) => restored,
-        Err(error)
-            if !was_settled && (!has_backup || error.to_string().contains("retention has overtaken")) =>
-        {
-            return 0;
-        }
+        Err(_) if !was_settled && !has_backup => return 0,
         Err(error) => panic!("a backup cannot be restored: of region {source}: {error}"),
     };
     assert!(snapshot.was_harmed || restored.losses.is_empty(), "a backup has lost {:?}", restored.losses);
@@ -433,7 +429,11 @@ fn await_health(world: &mut World) {
 fn judge_contents(world: &mut World, snapshot: &Snapshot, source: Origin, restored: &Restored) -> usize {
     let was_settled = snapshot.was_settled;
     let (cut, entries) = (restored.restore.cut(), Vec::from_iter(world.checks.kept.entries()));
-    judge_cut(world, &cut);
+    // Where all had expired, no entry may be given, and so none can lack its causes.
+    let has_expired = restored.restore.rewound().has_expired;
+    if !has_expired {
+        judge_cut(world, &cut);
+    }
     let is_inside = |entry: &&Entry| entry.stamp.epoch() <= cut[entry.stamp.origin()];
     let admitted = world.checks.admissions.admitted_by(source);
     let is_owed =
@@ -457,7 +457,7 @@ fn judge_contents(world: &mut World, snapshot: &Snapshot, source: Origin, restor
     };
     let numbered = || entries.iter().filter(is_inside).filter(|it| it.shard.is_numbered());
     let owed: Vec<_> = numbered().filter(|it| !may_be_gone(it)).collect();
-    let may_be_read = |it: &&Entry| !was_settled || !cutoffs::is_trimmed(world, source, it);
+    let may_be_read = |it: &&Entry| !has_expired && (!was_settled || !cutoffs::is_trimmed(world, source, it));
     let allowed: BTreeSet<_> = numbered().filter(may_be_read).map(|it| it.id).collect();
     let inside: BTreeMap<_, _> = entries.iter().filter(is_inside).map(|it| (it.id, *it)).collect();
     let shards: Vec<_> = (0..world.cluster.shards).collect();

@@ -222,10 +222,7 @@ fn disks_that_would_fill_within_one_period_take_every_append() {
             world.run_for(SECOND / 50);
         }
         assert!(world.now() - began < 30 * SECOND);
-        // This retention is shorter than `upload_after`, so no point is promised until the bucket has everything.
-        if let Err(error) = world.rehearse_restore(EAST) {
-            assert!(retain_bytes.is_some() && error.to_string().contains("no consistent point"), "{error}");
-        }
+        world.rehearse_restore(EAST).unwrap();
         world.run_for(sennit_protocol::Tuning::default().upload_after + 20 * SECOND);
         assert_eq!(world.status().regions[0].bucket.as_ref().unwrap().lag_ms, 0);
         world.rehearse_restore(EAST).unwrap();

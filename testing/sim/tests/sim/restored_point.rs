@@ -194,17 +194,93 @@ fn a_restore_refuses_if_the_bucket_has_lost_what_a_later_change_replaced() {
     it.world.rehearse_restore(EAST).unwrap();
 }
 
-/// BUG-3351. Lane 0's part of the bucket stands still, while lane 1's expires.
+/// BUG-3351 and BUG-5001. Lane 0's part of the bucket stands still, while lane 1's expires.
 #[test]
-fn a_restore_refuses_if_one_lane_has_expired_beyond_its_point() {
+fn a_restore_hides_all_of_a_point_that_one_lane_has_expired_beyond() {
+    for regions in [1, 2] {
+        let mut it = start(regions);
+        set_retain_age(&mut it, 6 * SECOND);
+        create(&mut it, "orders", Retain::Default);
+        for region in it.world.regions() {
+            it.run_in(region, async |session| session.append_atomic([0, 1], "both").await.unwrap());
+        }
+        await_uploads(&mut it);
+        it.world.refuse_writes(Some("/0/manifests/"));
+        for region in it.world.regions() {
+            it.run_in(region, async |session| session.append(1, "later").await.unwrap());
+        }
+        it.world.run_for(12 * SECOND);
+        it.world.rehearse_restore(EAST).unwrap();
+        let backup = it.world.bucket().clone();
+        it.world.refuse_writes(None);
+        it.restore_from(&backup, EAST);
+        for region in it.world.regions() {
+            assert_eq!(topics(&mut it, region)["orders"].2, [""; 0]);
+            it.run_in(region, async move |session| {
+                let mut whole = session.read([0], Start::Beginning, Until::End).await.unwrap();
+                assert!(matches!(whole.next().await, Some(Err(ReadError::Trimmed { .. }))));
+                session.append(0, "new").await.unwrap();
+                let mut rest = session.read([0], Start::Oldest, Until::End).await.unwrap();
+                assert_eq!(rest.next().await.unwrap().unwrap().data, "new");
+            });
+        }
+    }
+}
+
+/// The retention that held at the point would have kept the entries.
+#[test]
+fn a_restore_refuses_if_a_shorter_retention_has_passed_its_point() {
     let mut it = start(1);
-    it.world.change_settings(EAST, false, |it| it.set_retain_age(Some(6 * SECOND))).unwrap();
-    it.run_in(EAST, async |session| session.append_atomic([0, 1], "both").await.unwrap());
+    it.run_in(EAST, async |session| session.append(0, "kept").await.unwrap());
     await_uploads(&mut it);
     it.world.refuse_writes(Some("/0/manifests/"));
     it.run_in(EAST, async |session| session.append(1, "later").await.unwrap());
+    it.world.run_for(SECOND);
+    set_retain_age(&mut it, SECOND);
     it.world.run_for(12 * SECOND);
     assert!(it.world.rehearse_restore(EAST).unwrap_err().to_string().contains("no consistent point"));
+}
+
+fn set_retain_age(it: &mut Restores, age: Duration) {
+    for region in it.world.regions() {
+        it.world.change_settings(region, false, |it| it.set_retain_age(Some(age))).unwrap();
+    }
+}
+
+/// Each region appends to `ledger` in turn, for longer than the regions' retention.
+fn keep_a_ledger(it: &mut Restores, data: &'static str) {
+    for region in [EAST, WEST].repeat(4) {
+        it.run_in(region, async move |session| {
+            let topic = session.client().topic("ledger").await.unwrap();
+            session.append(topic.shard(0).unwrap(), data).await.unwrap();
+        });
+        it.world.run_for(SECOND);
+    }
+}
+
+/// BUG-5001. The epoch lane has dropped the admissions at the point, which a late upload or a lost object holds back.
+#[test]
+fn a_kept_topic_is_restored_to_a_point_that_the_regions_retention_has_passed() {
+    for is_object_lost in [false, true] {
+        let mut it = start(2);
+        set_retain_age(&mut it, SECOND);
+        create(&mut it, "ledger", Retain::Forever);
+        keep_a_ledger(&mut it, "early");
+        await_uploads(&mut it);
+        let (before, early) = (topics(&mut it, EAST), it.world.bucket().objects().clone());
+        if !is_object_lost {
+            it.hold_uploads(Lane(0));
+        }
+        keep_a_ledger(&mut it, "late");
+        let backup = it.world.bucket().clone();
+        if is_object_lost {
+            backup.objects().retain(|path, _| !path.contains("/0/0/") || early.contains_key(path));
+        } else {
+            it.world.rehearse_restore(EAST).unwrap();
+        }
+        it.restore_from(&backup, EAST);
+        assert_eq!([EAST, WEST].map(|region| topics(&mut it, region)), [before.clone(), before]);
+    }
 }
 
 /// BUG-3093. The west gets the far entries after the eastern ones, though their stamps alternate.

@@ -16,6 +16,7 @@ mod access;
 mod archivist;
 mod backup_wait;
 mod cost;
+mod cut;
 mod knock;
 mod losses;
 mod marker;

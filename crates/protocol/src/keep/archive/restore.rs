@@ -5,7 +5,7 @@
 //!                                                    └──▶ seed one disk in each region
 //! ```
 //!
-//! Lanes upload at their own pace, so their archives end at different epochs. The *cut* is the newest epoch of each
+//! Lanes upload at their own pace, so their archives end at different epochs. The [cut](super::cut) is the newest epoch of each
 //! origin such that every lane has closed it, and none links beyond the cut. An atomic entry has one stamp in all its
 //! lanes, so it is wholly on one side. Topics, retention and trims are taken back to the same cut.
 //!
@@ -27,19 +27,20 @@ use sennit_storage::{
     Store, claim, read_manifest, upload,
 };
 use sennit_wire::{
-    ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    Position, Record, RegionSettings, RegionUuid, RestoredNumbering, STORE_FORMAT, Selection, Shard,
+    ChunkEntry, ChunksBuilder, ClusterId, Cutoffs, Epoch, EpochVector, Generation, Header, Lane, Layout,
+    Origin, Position, Record, RegionSettings, RegionUuid, RestoredNumbering, STORE_FORMAT, Selection, Shard,
     ShardStamps, Split, Splits, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
+use super::cut::{Overtaking, admission_of, admissions_in};
 use super::restored_totals::RestoredTotals;
 pub use super::rewind::Rewound;
 use super::rewind::rewind;
 use crate::lane::log::record_time;
 use crate::state::{
     Admission, ControllerEpoch, GenerationHistory, HardState, KeyTable, LaneState, NameOwners, Producers,
-    RegionUuids, RestorePoint, Sources, TagLog, Tally,
+    RegionUuids, RestorePoint, RetentionChange, Sources, TagLog, Tally,
 };
 
 /// What one region has uploaded.
@@ -157,7 +158,7 @@ impl Backup {
         own.map(|stream| self.uploaded_end(stream).entries).sum()
     }
 
-    fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+    pub(super) fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
         (0..self.regions().len() as u8).map(Origin)
     }
 
@@ -165,7 +166,7 @@ impl Backup {
         self.layout().all_lanes().flat_map(|lane| self.origins().map(move |origin| Stream { lane, origin }))
     }
 
-    fn manifest(&self, lane: Lane) -> &LaneManifest {
+    pub(super) fn manifest(&self, lane: Lane) -> &LaneManifest {
         &self.manifests[usize::from(lane.0)]
     }
 
@@ -174,7 +175,7 @@ impl Backup {
     }
 
     /// The last record that retention dropped.
-    fn trimmed(&self, stream: Stream) -> StreamState {
+    pub(super) fn trimmed(&self, stream: Stream) -> StreamState {
         let trims = &self.manifest(stream.lane).retention.trims;
         trims.get(&stream.origin).map(|point| point.trim.through).unwrap_or_default()
     }
@@ -185,7 +186,7 @@ impl Backup {
     }
 
     /// The last record that can be restored.
-    fn end(&self, stream: Stream) -> StreamState {
+    pub(super) fn end(&self, stream: Stream) -> StreamState {
         self.intact_ends.get(&stream).copied().unwrap_or_else(|| self.uploaded_end(stream))
     }
 
@@ -238,7 +239,7 @@ impl Backup {
 
     /// Gives `each` the stream's records after its trim, until that returns false. With each go the records just before it
     /// whose loss is accepted, if any. A record with no entries follows those that end the stream.
-    fn scan(
+    pub(super) fn scan(
         &self,
         bucket: &dyn Bucket,
         stream: Stream,
@@ -281,60 +282,39 @@ impl Backup {
         Ok(())
     }
 
-    /// Follows the region's admissions for as long as it has all that they admit. Each is closed under links.
-    fn cut(&self, bucket: &dyn Bucket) -> io::Result<EpochVector> {
-        let (region, mut closed) = (self.folder.region, EpochVector::default());
-        for origin in self.origins() {
-            // X2: a lane holds back no epoch from before its origin split into it.
-            let closed_in = |lane| {
-                let stream = Stream { lane, origin };
-                let first = self.layout().first_epoch(stream)?;
-                Some(self.end(stream).closed.max(Epoch(first.0.saturating_sub(1))))
-            };
-            closed[origin] = self.layout().all_lanes().filter_map(closed_in).min().unwrap_or_default();
-        }
-        // An admission links only to what came before its epoch, so that epoch need not be closed.
-        let is_whole = |it: &Admission| it.epoch.0 <= closed[region].0 + 1 && closed.covers(&it.deps);
-        let stream = Stream { lane: self.layout().epoch_lane(), origin: region };
-        let StreamState { clock, deps, .. } = self.trimmed(stream);
-        if deps != EpochVector::default() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
-            return Err(io::Error::other(NO_POINT));
-        }
-        let (mut cut, mut local) = (deps, closed[region]);
-        let mut closed_before = self.trimmed(stream).closed;
-        self.scan(bucket, stream, |record, skipped| {
-            // The next header depends on no less than any admission that is lost.
-            let StreamState { clock, deps, closed, .. } = *record.stream_state();
-            if skipped.is_some() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
-                local = local.min(closed_before);
-                return Ok(false);
+    /// Raises the cutoffs of every shard to the cut.
+    fn expire_through(&mut self, cut: &EpochVector) {
+        for Stream { lane, origin } in Vec::from_iter(self.streams()) {
+            if lane != self.layout.epoch_lane() && cut[origin] > Epoch(0) {
+                let (retention, default) =
+                    (&mut self.manifests[usize::from(lane.0)].retention, Stamp::end_of(cut[origin]));
+                let topics = retention.cutoffs.get(&origin).into_iter().flat_map(|it| it.topics.keys());
+                let topics = topics.map(|topic| (*topic, default)).collect();
+                retention.apply(RetentionChange::Cutoffs(
+                    origin,
+                    Cutoffs { default, topics, ..Cutoffs::default() },
+                ));
             }
-            skipped.iter().for_each(|_| cut.merge(&deps));
-            closed_before = closed;
-            for admission in admissions_in(&record) {
-                if !is_whole(&admission) {
-                    local = local.min(Epoch(admission.epoch.0 - 1));
-                    return Ok(false);
-                }
-                cut.merge(&admission.deps);
-            }
-            Ok(true)
-        })?;
-        assert!(local <= closed[region], "O5: the cut has an epoch that some lane has not closed");
-        cut[region] = local;
-        Ok(cut)
+        }
     }
 
     /// `seed` must be random, and the same if the restore is run again.
     pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
-        let cut = self.cut(bucket)?;
-        let rewound = rewind(bucket, self.folder, self.layout.epoch_lane(), &mut self.manifests, &cut)?;
-        if !self.accepts_loss {
-            let mut with_shards = self.streams().filter(|stream| stream.lane != self.layout().epoch_lane());
-            if with_shards.any(|stream| self.trimmed(stream).newest_entry > cut[stream.origin]) {
+        let found = self.cut(bucket)?;
+        let (cut, overtaking) = (found.epochs, self.overtaking(&found));
+        let mut rewound = rewind(bucket, self.folder, self.layout.epoch_lane(), &mut self.manifests, &cut)?;
+        match overtaking {
+            // The files of `cutoffs` expire with the entries that they are about.
+            Overtaking::Expired => {}
+            _ if self.accepts_loss => {}
+            Overtaking::Lossy => {
                 return Err(io::Error::other(format!("{NO_POINT}. {WAYS_ON} with what some lanes have")));
             }
-            expect_whole(&rewound)?;
+            Overtaking::None => expect_whole(&rewound)?,
+        }
+        rewound.has_expired = overtaking == Overtaking::Expired || !found.is_causal;
+        if rewound.has_expired {
+            self.expire_through(&cut);
         }
         let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
         self.manifests.iter().for_each(|manifest| region_uuids.fill_from(&manifest.region_uuids));
@@ -839,7 +819,7 @@ fn expect_whole(rewound: &Rewound) -> io::Result<()> {
     overtaken.map_or(Ok(()), |shard| Err(overtaken_error(*shard)))
 }
 
-const NO_POINT: &str = "retention has overtaken the uploads, so the backup has no consistent point";
+const NO_POINT: &str = "a shorter retention, or another region's, has overtaken the uploads, so the backup has no consistent point";
 
 const WAYS_ON: &str = "If the old cluster still runs, restore once `sennit status` says that its bucket has everything. \
     Otherwise restore from another region's bucket, or add --accept-loss to go on";
@@ -862,18 +842,6 @@ fn follow_old_log(point: &mut RestorePoint, record: &Record) {
         }
     }
     point.end = record.position();
-}
-
-/// Oldest first.
-fn admissions_in(record: &Record) -> impl Iterator<Item = Admission> {
-    let chunks = record.chunks().filter(|chunk| chunk.shard == Shard::ADMISSIONS);
-    chunks.flat_map(|chunk| chunk.entries()).flatten().map(|entry| admission_of(&entry))
-}
-
-fn admission_of(entry: &ChunkEntry) -> Admission {
-    let (deps, _): (EpochVector, Trailing<Sources>) =
-        Wire::from_bytes(entry.admission().0).expect("an admission holds links");
-    Admission { epoch: entry.stamp.epoch(), deps }
 }
 
 /// An atomic entry is counted once: under its first shard in its coordinator's lane, or else under its first shard.

@@ -33,6 +33,8 @@ pub struct Rewound {
     pub is_undated: bool,
     /// The lanes for which the same is so because the bucket lacks some of their steps.
     pub lacking: Vec<Lane>,
+    /// Retention had passed the cut, so no entry is restored.
+    pub has_expired: bool,
     /// The shards whose records a shorter retention took, each with the newest stamp that it lost.
     pub(super) overtaken: BTreeMap<Stream, BTreeMap<Shard, Stamp>>,
 }
