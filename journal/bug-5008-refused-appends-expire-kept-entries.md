@@ -1,13 +1,14 @@
 # BUG-5008: refused appends expire kept entries
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of plain use, guarded appends that all conflicted made 1,000 entries expire under `retain_bytes`, though nothing was appended after them.
 
-**What happens.** Appends that are refused count towards `retain_bytes`, so kept entries expire though nothing was appended.
+**Cause.** A refusal is logged as a change. One tally counted all of a record's changes, in case they held an atomic entry's decision, and every tally counted the header of a record that had only refusals.
 
-**How to avoid it.** Keep what matters in a topic with a retention of its own.
+**Fix.** Changes count in no tally, and a record with no chunk counts for nothing. The store cannot tell a decision from a refusal, and each atomic entry still counts in its shards' copies.
+Sizes that are already listed count as they did. Nothing but the horizon by size is affected.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** Refusals take disk beyond `retain_bytes` until compaction drops them.
 
-**Test.** [`plain/refused_appends_expire_kept_entries.py`](../testing/reproductions/plain/refused_appends_expire_kept_entries.py), listed as `open`.
+**Test.** `a_records_changes_count_for_nothing`.
