@@ -1,13 +1,14 @@
 # BUG-5012: a healthy backup needs a lost object
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of backups, the bucket lost an old object, and retention then passed its records. `status` said that the bucket had everything. But the newest manifest was from before the trim, so `restore` refused, and `--accept-loss` gave nothing. BUG-4830 had noted this as a limit.
 
-**What happens.** `status` says that the bucket has everything while a restore still needs an object that was lost and then trimmed.
+**Cause.** A loss stopped counting once it was trimmed, and a trim alone was no reason to write a manifest or to show a lag.
 
-**How to avoid it.** Wait for the next upload after such a loss.
+**Fix.** A trim of a stream that has a loss shows as a lag, and hastens the manifest. A new head already shows one until its first manifest.
+Doing so for every trim would double a busy region's manifests. So a loss that nobody has noticed still does not show, as anywhere else in the bucket. Nothing but uploads is affected.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** One more manifest for each such trim.
 
-**Test.** [`keeping/a_healthy_backup_needs_a_lost_object.py`](../testing/reproductions/keeping/a_healthy_backup_needs_a_lost_object.py), listed as `open`.
+**Test.** `a_backup_that_shows_no_lag_needs_no_lost_object_that_retention_has_passed`, and mutant 5012.

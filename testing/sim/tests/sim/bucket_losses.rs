@@ -466,6 +466,34 @@ fn a_restore_needs_a_lost_object_until_a_manifest_has_its_trim() {
     world.rehearse_restore(EAST).unwrap();
 }
 
+/// BUG-5012.
+#[test]
+fn a_backup_that_shows_no_lag_needs_no_lost_object_that_retention_has_passed() {
+    let mut shape = Shape::of(&[1], 1, 1);
+    shape.entry_bytes = 3000;
+    let mut world = world_with(shape, Some(64 << 10));
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(100 * SECOND))).unwrap();
+    append(&mut world, 100);
+    await_uploads(&mut world);
+    let oldest = objects(&world).remove(0);
+    world.run_for(20 * SECOND);
+    append(&mut world, 100);
+    await_uploads(&mut world);
+    world.harm_object(&oldest, ObjectHarm::Delete);
+    await_problem(&mut world, "has lost");
+    world.refuse_writes(Some("/manifests/"));
+    let is_backed_up = |it: &World| it.status().regions[0].bucket.as_ref().is_some_and(|it| it.lag_ms == 0);
+    let node = world.nodes_of(EAST)[0];
+    while world.server(node).unwrap().store().trim(STREAM).index() < *records_of(&oldest).end() + 1 {
+        world.run_for(SECOND / 100);
+        assert!(!is_backed_up(&world));
+    }
+    assert!(!world.run_at_most(5 * SECOND, is_backed_up));
+    world.refuse_writes(None);
+    world.run_until("the manifest", is_backed_up);
+    world.rehearse_restore(EAST).unwrap();
+}
+
 fn records_of(path: &str) -> std::ops::RangeInclusive<u64> {
     let number = |place| path.rsplit(['/', '-', '.']).nth(place).unwrap().parse::<u64>().unwrap();
     number(1)..=number(2)

@@ -74,6 +74,8 @@ struct StreamUploads {
     has_failed: bool,
     /// Whether the last upload was a replacement. They take turns with new objects, so that neither starves.
     was_replacing: bool,
+    /// Whether the bucket had lost some of its records at the last tick.
+    had_loss: bool,
     /// The object that is being checked, if that is the reclaimer's.
     rewrite: Option<Object>,
     /// Those of the last object that was uploaded.
@@ -190,10 +192,10 @@ impl Archivist {
 
     /// A report must not wait for the next tick to show an entry that has been acknowledged.
     fn waiting_since(&self, ctx: &NodeContext) -> Option<Time> {
-        let since = |&StreamUploads { stream, waiting_since, .. }: &StreamUploads| {
+        let since = |&StreamUploads { stream, waiting_since, had_loss, .. }: &StreamUploads| {
             let covered = covered(&ctx.store, stream, ctx.store.archive(stream));
             waiting_since
-                .or((is_waiting(ctx, stream, &covered) || losses::may_get_back(ctx, stream))
+                .or((had_loss || is_waiting(ctx, stream, &covered) || losses::may_get_back(ctx, stream))
                     .then_some(ctx.now))
         };
         let regions = (self.publisher.published.regions != Regions::now(ctx)).then_some(ctx.now);
@@ -232,6 +234,12 @@ impl Archivist {
             let is_overtaken = trimmed
                 > ctx.store.archived(uploads.stream).max(self.publisher.trimmed(uploads.stream.origin));
             let overtaken = uploads.waiting_since.filter(|_| is_overtaken);
+            // Nor does a restore pass lost records that are trimmed.
+            if uploads.had_loss && trimmed > self.publisher.trimmed(uploads.stream.origin) {
+                self.publisher.waiting_since[0].get_or_insert(ctx.now);
+            }
+            uploads.had_loss = ctx.store.lost_in_bucket(uploads.stream).next().is_some()
+                || uploads.had_loss && trimmed < ctx.store.trim(uploads.stream).index();
             let had_rewrite = uploads.rewrite.is_some();
             let unpublished = &mut self.publisher.waiting_since[0];
             *unpublished = [uploads.commit(ctx, log, builder, &mut self.reclaimer), overtaken, *unpublished]
@@ -372,6 +380,7 @@ impl StreamUploads {
             retry_at: ctx.now,
             has_failed: false,
             was_replacing: false,
+            had_loss: false,
             rewrite: None,
             leads: TimestampLeads::new(),
         }
