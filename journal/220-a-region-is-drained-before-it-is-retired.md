@@ -1,6 +1,6 @@
 # A region is drained before it is retired
 
-2027-01-08. Status: adopted. Code: `crates/client/src/retirement.rs`, `crates/protocol/src/lane/head/drain.rs`. The bug is [BUG-347](bug-347-commands-claim-success.md).
+2027-01-08. Status: adopted. Code: `crates/client/src/retirement/mod.rs`, `crates/protocol/src/lane/head/drain.rs`. The bug is [BUG-347](bug-347-commands-claim-success.md).
 
 ## The problem
 

@@ -1,13 +1,14 @@
 # BUG-5011: a rolled-back region expires what only it has
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of backups, a region was started from disk snapshots during a split, and took appends. At the heal it stopped, as it should, but its retention then deleted those entries, which no other region had.
 
-**What happens.** Once a region hears that it was rolled back, its retention deletes the entries that only it has.
+**Cause.** `RemoteRegions::shipped` took the other region's word that it had admitted those epochs. It had admitted the lost history's epochs of the same numbers.
 
-**How to avoid it.** Copy its disks before it meets the other regions.
+**Fix.** Until a region has been compared with this one (C6), only the records of it that are on the node's own disk count. A region that has stopped counts nothing as shipped.
+Trims, erasures' purges and compaction go by the same vector. An overrule that stops the region is the same case. Raises, growth, restores, new regions and quotas do not bear on it.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** A stopped region frees nothing until it serves again. One that starts during a split still trims what its own disks show to be shipped.
 
-**Test.** [`keeping/a_stopped_region_expires_what_only_it_has.py`](../testing/reproductions/keeping/a_stopped_region_expires_what_only_it_has.py), listed as `open`.
+**Test.** `a_stopped_regions_retention_keeps_what_only_it_has`, and mutant 5011.

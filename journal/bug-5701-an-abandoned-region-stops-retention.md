@@ -1,13 +1,14 @@
 # BUG-5701: an abandoned region stops retention
 
-2027-01-10. Severity: high. Status: **open**.
+2027-01-10. Severity: high. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** In an independent test of growth, `admin found` failed because the new region's machines did not start. The old cluster file was put back. From then on retention deleted nothing, while `status` was healthy.
 
-**What happens.** Undoing the addition of a region that was never founded stops retention for good, while `status` is healthy.
+**Cause.** The epoch lane had logged its topics again for two regions. Retention took a count above its file's for a sign of an old file, and nothing ever lowered the count.
 
-**How to avoid it.** Found the region, and then retire it.
+**Fix.** Unless the missing region is known to have been founded (BUG-5004), the head lowers the counts of its topics, erasures and names. If the region is listed again, all are logged again, so a trim meanwhile does no harm.
+If it was founded, `status` names the node with the old file. Raises, growth, restores, overrules and quotas do not bear on it.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** None.
 
-**Test.** [`growth/an_abandoned_region_stops_retention_for_good.py`](../testing/reproductions/growth/an_abandoned_region_stops_retention_for_good.py), listed as `open`.
+**Test.** `retention_goes_on_once_a_region_that_was_never_founded_is_undone`, and mutant 5701.

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use sennit::{
-    AdminCommand, Client, Cluster, Damage, Lane, Loss, NodeId, NodeInfo, Origin, RegionSettings, Report,
-    RetireError, Retired, Status,
+    AdminCommand, Client, Cluster, Damage, Doubt, Lane, Loss, NodeId, NodeInfo, Origin, RegionSettings,
+    Report, RetireError, Retired, Status,
 };
 use sennit_node::provision;
 use sennit_wire::BucketMismatch;
@@ -63,7 +63,12 @@ enum Command {
     /// Let a drained node hold replicas again, or wait again for an excluded one
     Enlist { node: String },
     /// Declare a node and its disk gone for good, so that nothing waits for it
-    Forget { node: String },
+    Forget {
+        node: String,
+        /// Forget it even if its region lacks records that it may have
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Let a waiting lane of --region go on from the best log that it can find
     Overrule { lane: u16 },
     /// End a rolling upgrade: move every node to the newest protocol version. It cannot be rolled back after this
@@ -72,7 +77,7 @@ enum Command {
     Retire {
         #[arg(value_name = "REGION")]
         leaving: String,
-        /// Retire it even if it cannot be drained, as when it is destroyed. What only it has is lost
+        /// Retire it even if it cannot be drained, as when it is destroyed, or keeps entries that no other region does. What only it has is lost
         #[arg(long)]
         accept_loss: bool,
     },
@@ -125,7 +130,6 @@ impl Admin {
                     .await
                     .with_context(|| format!("cannot drain {node}"))?;
                 wait_until_drained(client, node).await?;
-                eprintln!("{node} holds nothing that is needed, and may be stopped");
             }
             Command::Enlist { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
@@ -133,13 +137,17 @@ impl Admin {
                 enlisted.with_context(|| format!("cannot enlist {node}"))?;
                 eprintln!("{node} may hold replicas again, and is waited for like any other");
             }
-            Command::Forget { node } => {
+            Command::Forget { node, accept_loss } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 self.confirm(format!(
                     "nothing will wait for {node} again, so whatever only its disk still holds is lost. \
                      Forget a node only if that disk will never return; otherwise use `sennit admin exclude`"
                 ))?;
-                let forgotten = connect(origin).await?.order(AdminCommand::Forget(id)).await;
+                let client = connect(origin).await?;
+                if !accept_loss {
+                    expect_no_lack(&client, node).await?;
+                }
+                let forgotten = client.order(AdminCommand::Forget(id)).await;
                 forgotten.with_context(|| format!("cannot forget {node}"))?;
                 eprintln!("{node} is forgotten");
             }
@@ -189,6 +197,9 @@ impl Admin {
         })?;
         let outcome = match sennit::retire(&target.start_all()?, origin, loss).await {
             Ok(Retired::Drained) => "every other region has all of its entries".into(),
+            Ok(Retired::WithOnlyCopies) => {
+                "the other regions have copied its entries, but may no longer have some older ones".into()
+            }
             Ok(Retired::Earlier) => "some region had retired it before".into(),
             Ok(Retired::WithLoss { since: None }) => "the other regions may have none of its entries".into(),
             Ok(Retired::WithLoss { since: Some(time) }) => format!(
@@ -202,6 +213,9 @@ impl Admin {
             ) => bail!(
                 "{name} cannot be drained: {error}. Mend that, or to lose whatever only {name} has, add --accept-loss"
             ),
+            Err(error @ RetireError::OnlyCopy { .. }) => {
+                bail!("{error}. See `sennit status`, or to lose whatever only {name} has, add --accept-loss")
+            }
             Err(error) => return Err(error.into()),
         };
         eprintln!("{name} is retired; {outcome}");
@@ -221,7 +235,7 @@ impl Admin {
             ensure!(
                 reports.iter().all(|it| it.bucket.lost_records == 0),
                 "what the bucket has lost may yet be repaired. A loss can be accepted once every node of every region \
-                 has said that it lacks the records, so start or forget any node that is down; see `sennit status`"
+                 has said that it lacks the records, so start any node that is down, or forget it with --accept-loss; see `sennit status`"
             );
             eprintln!("the region is not known to have lost anything else");
             return Ok(());
@@ -568,9 +582,22 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
         let status = Status::gather(std::slice::from_ref(&client)).await;
         let lanes = || status.lanes.iter().chain(&status.epoch_lanes);
         let left = lanes().filter(|lane| lane.replicas.contains(node)).count();
+        let own = status.nodes.iter().find(|it| it.name == *node);
         if status.is_drained(node) {
+            match own.is_some_and(|it| it.up) {
+                true => eprintln!("{node} holds nothing that is needed, and may be stopped"),
+                false => eprintln!(
+                    "the region has all of its history without {node}. That is down, so if a lane was overruled \
+                     meanwhile, keep its disk: it may have what the lane went on without"
+                ),
+            }
             return Ok(());
         }
+        ensure!(
+            !own.is_some_and(|it| it.has_diverged),
+            "{node} holds records that its region has gone on without, and may have their only copy; see \"Two histories \
+             in one region\" in docs/OPERATIONS.md"
+        );
         let mut others = status.nodes.iter().filter(|other| !other.draining && !other.forgotten);
         let needed = lanes().map(|lane| lane.replicas.len()).min().unwrap_or(0);
         if left > 0 && others.nth(needed.saturating_sub(1)).is_none() {
@@ -578,11 +605,25 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
                 "{node} is marked as draining, but its replicas have nowhere to go; add a node, or enlist it"
             );
         }
-        let bytes = status.nodes.iter().find(|it| it.name == *node).map_or(0, |it| it.needed_bytes);
-        progress.report(format!(
-            "lanes left on {node}: {left}; history left to copy: {}",
-            bytesize::ByteSize(bytes)
-        ));
+        let bytes = bytesize::ByteSize(own.map_or(0, |it| it.needed_bytes));
+        progress.report(match status.regions.first().and_then(|it| it.doubt.as_ref()) {
+            Some(Doubt::Lacks(lack)) => {
+                format!("{node} may have the only copy of some entries, since {lack}")
+            }
+            _ => format!("lanes left on {node}: {left}; history left to copy: {bytes}"),
+        });
         tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
+/// A region that cannot say is not asked for proof, since it may be waiting for this very order.
+async fn expect_no_lack(client: &Client, node: &str) -> anyhow::Result<()> {
+    let status = Status::gather_checked(std::slice::from_ref(client), Status::CHECK_TIMEOUT).await;
+    let is_down = status.members().any(|it| it.name == node && !it.up);
+    match status.regions.first().and_then(|it| it.doubt.as_ref()) {
+        Some(Doubt::Lacks(lack)) if is_down => bail!(
+            "{node} may have the only copy of some entries, since {lack}. Start it, or if its disk is gone, add --accept-loss"
+        ),
+        _ => Ok(()),
     }
 }

@@ -908,6 +908,8 @@ pub enum RetireError {
          region gets; stop its nodes first"
     )]
     Running { region: String },
+    #[error("{region} may have the only copy of some entries, since {reason}")]
+    OnlyCopy { region: String, reason: String },
     #[error("run this again when {region} answers: {cause}")]
     Order { region: String, cause: OrderError },
 }

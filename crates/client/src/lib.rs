@@ -102,7 +102,7 @@ pub use sennit_wire::{
     ShardSet, Stamp, TlsFault, TopicId,
 };
 pub use session::Session;
-pub use status::Status;
+pub use status::{Doubt, Status};
 pub use topology::Topology;
 pub use writer::Writer;
 

@@ -223,6 +223,16 @@ fn is_drained(change: fn(&mut Report)) -> bool {
     status.is_drained("east-2")
 }
 
+/// BUG-5003.
+#[test]
+fn a_node_that_may_have_the_only_copy_is_not_drained() {
+    assert!(!is_drained(|it| it.history.diverged_lanes.extend((it.node == NodeId(2)).then_some(Lane(0)))));
+    assert!(!is_drained(|it| it.controller.is_stopped = it.node == NodeId(2)));
+    assert!(!is_drained(|it| it.bucket.lost_records = 1));
+    assert!(!is_drained(|it| it.bucket.lacks_identity = true));
+    assert!(is_drained(|it| it.bucket.lacks_identity = it.node == NodeId(2)), "only its own mount is wrong");
+}
+
 #[test]
 fn a_drain_is_complete_only_once_the_lanes_serve_without_the_node() {
     assert!(is_drained(|_| {}));

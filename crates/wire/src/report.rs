@@ -1,7 +1,8 @@
 //! What a node says about itself, for `sennit status` and for metrics.
 
 use crate::{
-    BootId, Damage, Epoch, Generation, Lane, NodeId, Origin, RegionSettings, Routes, Shard, StreamState, Wire,
+    BootId, Damage, Epoch, Generation, Lane, NodeId, Origin, PerOrigin, RegionSettings, Routes, Shard, Stamp,
+    StreamState, Wire,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -43,6 +44,12 @@ pub struct Report {
     pub totals: Totals,
     /// Whether nothing expires until an operator confirms the settings. Only the epoch lane's head is sure to know.
     pub is_retention_suspended: bool,
+    /// At the same head: how far each origin's entries have expired under the present `retain_age`.
+    pub age_horizon: PerOrigin<Stamp>,
+    /// At the same head: the region's log is as large as its `retain_bytes`.
+    pub has_retain_bytes: bool,
+    /// Some living region has been founded that this node's cluster file lacks, so it frees nothing.
+    pub lacks_region: bool,
     /// Whether the region is new, and has yet to catch up on the others' topics and writers' names. The same head knows.
     pub is_joining: bool,
     /// Only the epoch lane's head has one.
@@ -233,6 +240,8 @@ pub struct ReplicaReport {
     pub refuses_producers: bool,
     /// For each origin that the lane has trimmed, the last record dropped.
     pub trimmed: Vec<(Origin, StreamState)>,
+    /// For each origin, the cutoff of the shards that have the region's retention, if some topic outlasts that.
+    pub expired: PerOrigin<Stamp>,
     /// The local entries that some other region is not known to have admitted, oldest first.
     pub unshipped: Vec<UnshippedReport>,
     /// The entries through this epoch were written before this process joined the lane, so only their dates give their age.

@@ -1,5 +1,6 @@
 //! The state of a whole cluster, pieced together from its nodes' reports.
 
+mod copies;
 mod display;
 mod erasure;
 mod former_buckets;
@@ -17,11 +18,12 @@ use futures::future::join_all;
 use sennit_wire::{Cluster, NodeInfo, Origin, Outage, Rejection, Report};
 use serde::Serialize;
 
+pub use self::copies::Doubt;
 use self::display::MAX_LINES;
 pub use self::erasure::ErasureStatus;
 pub use self::holdup::{Holdup, Stage};
 pub use self::lag::Lag;
-use self::region::RegionReports;
+pub(crate) use self::region::RegionReports;
 pub use self::settings::SettingsStatus;
 use crate::json::TopicJson;
 use crate::machine::{GatherReports, region_name};
@@ -120,6 +122,9 @@ pub struct RegionStatus {
     pub lanes: u16,
     /// What it waits for, if the cluster has been asked to grow and it has yet to finish.
     pub growing: Option<String>,
+    /// None if its running nodes and its bucket are known to have all that it keeps.
+    #[serde(skip)]
+    pub doubt: Option<Doubt>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -163,6 +168,9 @@ pub struct NodeStatus {
     /// How many lanes it is the head of, and how many it is a replica of.
     pub heads: usize,
     pub replicas: usize,
+    /// It has records that its region has gone on without, and may have their only copy.
+    #[serde(skip)]
+    pub has_diverged: bool,
     pub disk_full: bool,
     /// Since its process started.
     pub disk_read_errors: u64,
@@ -416,7 +424,7 @@ impl Status {
     }
 
     /// Whether a drain of the node is complete: it is a replica of no lane, and its history has a full set of copies
-    /// without it. Only a map with a leader behind it counts, since an old one may predate the
+    /// without it, and its region lacks nothing that it might have. Only a map with a leader behind it counts, since an old one may predate the
     /// node's lanes.
     pub fn is_drained(&self, name: &str) -> bool {
         let Some(node) = self.nodes.iter().find(|node| node.name == name) else { return false };
@@ -427,9 +435,13 @@ impl Status {
             !lane.replicas.contains(&node.name) && lane.waiting.is_none() && lane.learners.is_empty()
         };
         let is_spare = |region: &RegionStatus| {
-            region.unkept_ranges == 0 && !region.has_stale_counts && node.needed_ranges == 0
+            region.unkept_ranges == 0
+                && !region.has_stale_counts
+                && node.needed_ranges == 0
+                && region.doubt.is_none()
         };
         node.draining
+            && !node.has_diverged
             && self.regions.iter().any(|it| it.name == node.region && it.leader.is_some() && is_spare(it))
             && lanes.peek().is_some()
             && lanes.all(has_moved)

@@ -228,6 +228,12 @@ impl<'a> RegionReports<'a> {
                     node.name
                 ));
             }
+            if report.as_ref().is_some_and(|it| it.lacks_region) {
+                problems.push(format!(
+                    "{}'s cluster.toml lacks a region that has been founded, so it frees nothing; give it the new one",
+                    node.name
+                ));
+            }
             let (name, errors) = (&node.name, node.disk_read_errors);
             if report.as_ref().is_some_and(|report| report.disk.is_failing_reads) {
                 problems.push(format!("{name}'s disk is failing reads ({errors} so far); replace it"));
@@ -320,11 +326,12 @@ impl<'a> RegionReports<'a> {
             bucket,
             lanes: self.layout.lanes_in(self.origin),
             growing: None,
+            doubt: self.doubt(),
         });
     }
 
     /// Whether the report counts some node's copies without that node's word that it still has them.
-    fn has_stale_counts(&self, report: &Report) -> bool {
+    pub fn has_stale_counts(&self, report: &Report) -> bool {
         report.history.inventories.iter().any(|(node, (boot_id, number))| {
             let holds_since = self.report(*node).and_then(|holder| holder.history.holds_since);
             holds_since.is_none_or(|since| since.0 != *boot_id || since.1 > *number)
@@ -436,7 +443,7 @@ impl<'a> RegionReports<'a> {
     }
 
     /// Of the nodes that hear the most others, the one with the worst to say. A node is the first to know of its own loss.
-    fn history(&self) -> Option<&'a Report> {
+    pub fn history(&self) -> Option<&'a Report> {
         self.reports().max_by_key(|it| (Reverse(it.history.unheard.len()), it.history.short_ranges))
     }
 
@@ -581,6 +588,8 @@ impl<'a> RegionReports<'a> {
             excluded: controller.excluded.contains(&info.id) || controller.timed_out.contains(&info.id),
             heads: replicas.iter().filter(|replica| replica.head).count(),
             replicas: replicas.len(),
+            has_diverged: report
+                .is_some_and(|it| it.controller.is_stopped || !it.history.diverged_lanes.is_empty()),
             disk_full: disk.full,
             disk_read_errors: disk.read_errors,
             disk_used_bytes: disk.used_bytes,

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes, Split, Stream, Time};
+use sennit_wire::{
+    Epoch, EpochVector, Lane, MAX_ORIGINS, NodeId, Origin, RegionReport, Routes, Split, Stream, Time,
+};
 
 use super::{NodeContext, Paths, Relays};
-use crate::messages::{Advert, Message, Referral, RegionPing, RegionPong, ShippingMessage};
+use crate::messages::{Advert, Message, Output, Referral, RegionPing, RegionPong, ShippingMessage};
 use crate::state::{Placement, RegionUuids, bit};
 use crate::timeouts::{
-    REGION_PING_INTERVAL, REGION_PING_TIMEOUT, REGION_STABLE_DELAY, REGION_UNREACHABLE_TIMEOUT,
-    REGION_WRITE_OFF_DELAY,
+    READ_REGIONS_INTERVAL, REGION_PING_INTERVAL, REGION_PING_TIMEOUT, REGION_STABLE_DELAY,
+    REGION_UNREACHABLE_TIMEOUT, REGION_WRITE_OFF_DELAY,
 };
 
 /// How many pings in a row a region must miss before another is believed that it is retired.
@@ -25,6 +27,8 @@ pub(crate) struct RemoteRegions {
     pub region_uuids: RegionUuids,
     /// What this region has admitted, as a node with no lanes hears it from one that has.
     home_deps: EpochVector,
+    /// A bit for each region that some ping has called founded, whether or not this node's cluster file has it.
+    founded: u16,
     pub paths: Paths,
 }
 
@@ -94,6 +98,17 @@ impl RemoteRegions {
         self.regions
             .get(&origin)
             .is_some_and(|it| it.is_reachable(now) && now - it.returned >= REGION_STABLE_DELAY)
+    }
+
+    /// Whether a living region has been founded that this node's cluster file lacks, as when it missed `admin found`.
+    pub fn lacks_region(ctx: &NodeContext) -> bool {
+        let (known, listed) = (&ctx.known.regions, ctx.setup.cluster.regions.len() as u8);
+        let is_founded = |it| {
+            known.founded & bit(it) != 0
+                || ctx.map.region_uuids.is_known(it)
+                || known.region_uuids.is_known(it)
+        };
+        (listed..MAX_ORIGINS as u8).map(Origin).any(|it| is_founded(it) && !ctx.map.retired.contains(&it))
     }
 
     /// Whether some living region is out of reach.
@@ -175,6 +190,9 @@ impl RemoteRegions {
             return;
         }
         ctx.known.regions.paths.expire(ctx.now);
+        if Self::lacks_region(ctx) && ctx.is_period_start(READ_REGIONS_INTERVAL) {
+            ctx.outputs.push_back(Output::ReadRegions);
+        }
         Self::ping_home(ctx);
         for origin in ctx.remote_origins() {
             let (turn, agreed) = (usize::from(ctx.setup.me.node.0), Self::agreed_on(ctx, origin));
@@ -223,7 +241,10 @@ impl RemoteRegions {
         let (origin, nanos) = (ctx.setup.origin, ctx.now.0);
         let is_sought = |it: &Origin| ctx.map.elders & bit(*it) != 0 && region != origin && region != *it;
         let sought = unreachable.iter().copied().filter(is_sought).collect();
-        let ping = RegionPing { origin, caller, known_routes, unreachable, reached_nearby, sought, nanos };
+        let is_founded = |it: &Origin| ctx.map.region_uuids.is_known(*it) && !ctx.map.retired.contains(it);
+        let founded = ctx.setup.cluster.origins().filter(is_founded).fold(0, |bits, it| bits | bit(it));
+        let ping =
+            RegionPing { origin, caller, known_routes, unreachable, reached_nearby, sought, founded, nanos };
         ctx.known.regions.paths.record_ping(ctx.now, to, region, region == ctx.setup.origin);
         // A gateway may then have to choose between third regions that only relays reach, and must know what each has.
         if ping.unreachable.len() > 1
@@ -261,7 +282,9 @@ impl RemoteRegions {
     }
 
     pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, back: Relays, ping: RegionPing) {
-        let RegionPing { origin, caller, known_routes, unreachable, reached_nearby, sought, nanos } = ping;
+        let RegionPing { origin, caller, known_routes, unreachable, reached_nearby, sought, founded, nanos } =
+            ping;
+        ctx.known.regions.founded |= founded;
         if caller.id == from {
             ctx.learn_address(origin, &caller);
         }
@@ -446,11 +469,18 @@ impl RemoteRegions {
     }
 
     /// For each origin, the newest epoch that every living region has admitted. Retention goes no
-    /// further.
+    /// further. Nothing is known of a region that this node lacks, nor of any once this region has lost its history.
     pub fn shipped(ctx: &NodeContext) -> EpochVector {
         let mut shipped = EpochVector::default();
+        if Self::lacks_region(ctx) || ctx.is_rolled_back() {
+            return shipped;
+        }
         ctx.setup.cluster.origins().for_each(|origin| shipped[origin] = Epoch(u64::MAX));
         for (region, mut admitted) in Self::survivors(ctx) {
+            // C6: until they are compared, it may speak of epochs that this region has lost, and has opened again.
+            if !ctx.may_exchange_with(region) {
+                admitted[ctx.setup.origin] = admitted_by(ctx, region)[ctx.setup.origin];
+            }
             admitted[region] = Epoch(u64::MAX);
             shipped = shipped.lowest(&admitted);
         }

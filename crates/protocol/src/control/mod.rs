@@ -421,6 +421,12 @@ impl Controller {
             Planner::new(ctx.now)
         });
         planner.send_orders(ctx);
+        // It would never compare its region with that one (C6).
+        if self.detector.lacks_region(ctx, ctx.setup.me.node)
+            && consensus.transfer_lead(|node| self.detector.traffic(node))
+        {
+            return self.agree(ctx);
+        }
         if consensus.can_propose()
             && self.detector.take_dirty()
             && let Some(map) = planner.plan(ctx, &self.detector, &self.divergence, consensus.map())

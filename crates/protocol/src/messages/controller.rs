@@ -80,6 +80,8 @@ pub(crate) struct NodeHealth {
     /// Its disk is busy with large states, or just was, and is fast enough.
     pub is_writing_state: bool,
     pub bucket: BucketAccess,
+    /// Its cluster file [lacks a region](crate::context::RemoteRegions::lacks_region).
+    pub lacks_region: bool,
     /// The nodes of its region whose inventories have stopped coming, or never came.
     pub unheard: Vec<NodeId>,
     /// It has a backlog to receive, or its lanes have old entries that a region within reach has yet to admit.

@@ -162,6 +162,8 @@ pub struct RegionPing {
     pub reached_nearby: Vec<Origin>,
     /// Those of them that were founded before its own, to which a third region is asked to relay.
     pub sought: Vec<Origin>,
+    /// A bit for each living region that the caller knows to have been founded.
+    pub founded: u16,
     /// The caller's clock, for the answer to repeat.
     pub nanos: u64,
 }

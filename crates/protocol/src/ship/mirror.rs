@@ -196,7 +196,7 @@ impl Mirror {
             receiver.tick(ctx);
             self.source_log.log_if_due(ctx, receiver);
             if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
-                self.sources.trims.record(ctx, stream, receiver.source.0, point.trim.through.clock);
+                self.sources.trims.record(receiver.source.0, point.trim.index());
                 let loses_nothing = point.trim.through.newest_entry <= ctx.store.trim(stream).through.closed;
                 if loses_nothing || self.sources.trims.counts(ctx, stream, receiver.source.0) {
                     let body =

@@ -124,6 +124,12 @@ impl RetentionState {
         self.trims.iter().map(|(origin, point)| (*origin, point.trim.through)).collect()
     }
 
+    pub fn default_cutoffs(&self) -> OrderPlace {
+        let mut place = OrderPlace::default();
+        self.cutoffs.iter().for_each(|(origin, cutoffs)| place[*origin] = cutoffs.default);
+        place
+    }
+
     pub fn trimmed_through(&self, origin: Origin) -> Index {
         self.trims.get(&origin).map_or(0, |point| point.trim.index())
     }

@@ -84,6 +84,8 @@ pub struct World {
     listed_regions: usize,
     /// Those that were added later, and are told so.
     joining_regions: Vec<Origin>,
+    /// Whether a running node that reads its cluster file of its own accord finds every listed region there.
+    pub are_files_current: bool,
     settings_due_at: Time,
     /// The last that the operator was given.
     settings_answer: Option<Response>,
@@ -205,6 +207,7 @@ impl World {
             first_regions: listed_regions as u8,
             listed_regions,
             joining_regions: Vec::new(),
+            are_files_current: false,
             settings_due_at: Time(0),
             settings_answer: None,
             bucket: MemoryBucket::default(),

@@ -235,6 +235,11 @@ impl World {
         region
     }
 
+    /// Has a running node take the shape's next region, which is not founded. It has the old file again once it restarts.
+    pub fn introduce_unfounded_region(&mut self, id: NodeId) {
+        self.give(id, Input::AddRegion(Box::new(self.cluster.regions[self.listed_regions].clone())));
+    }
+
     /// Has a running node take the regions that its cluster file has gained.
     pub fn introduce_regions(&mut self, id: NodeId) {
         let Some(known) = self.server(id).map(|server| server.report().routes.regions.len()) else { return };
@@ -384,6 +389,7 @@ impl World {
             Output::Disk(job) => self.begin_job(id, job),
             Output::Bucket(job) => self.begin_bucket_job(id, job),
             Output::Meet(_, node) => process.met.push(node.id),
+            Output::ReadRegions if self.are_files_current => self.introduce_regions(id),
             Output::ReadRegions => {}
             Output::Left => {
                 self.crash(id);

@@ -1,4 +1,4 @@
-//! A new region takes over only the trims of an entry's origin, or of the survivor that has trimmed least (BUG-2651).
+//! A new region takes over only the trims of the living region that has trimmed least (BUG-2651).
 
 use std::time::Duration;
 
@@ -120,21 +120,82 @@ fn causes_in_west_and_effects_in_east(world: &mut World) -> Vec<AppendId> {
     causes
 }
 
-/// BUG-3155. West's entries are older than those of east's that the new region never gets.
+/// BUG-3155 and BUG-5002. West's entries are older than those that east has dropped.
 #[test]
-fn a_read_from_the_oldest_entry_of_a_new_region_fails_rather_than_leave_a_hole() {
-    let (mut world, _) = cluster(&[3, 3, 3]);
-    let mut left = causes_in_west_and_effects_in_east(&mut world);
+fn a_new_region_gets_from_a_third_what_the_origins_retention_has_dropped() {
+    for cut_off_from in [None, Some(WEST)] {
+        let (mut world, _) = cluster(&[3, 3, 3]);
+        causes_in_west_and_effects_in_east(&mut world);
+        expire(&mut world, EAST);
+        append(&mut world);
+        let new = add_region(&mut world, cut_off_from);
+        let kept = read(&mut world, WEST, Start::Beginning).unwrap();
+        assert_eq!(read(&mut world, new, Start::Beginning), Ok(kept));
+    }
+}
+
+/// BUG-5004. Nobody tells east's nodes to read their files, which are old at first.
+#[test]
+fn nodes_that_miss_a_founding_free_nothing_and_read_their_files_until_they_know_the_region() {
+    let (mut world, mut entries) = cluster(&[3, 3]);
+    let new = world.add_region();
+    world.run_for(5 * SECOND);
+    keep_all(&mut world, new);
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+    entries.extend(append(&mut world));
+    world.run_for(5 * SECOND);
+    assert!(world.status().problems.iter().any(|it| it.contains("lacks a region")), "{}", world.status());
+    world.are_files_current = true;
+    world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+    assert_eq!(read(&mut world, new, Start::Beginning), Ok(entries));
+}
+
+/// BUG-5701.
+#[test]
+fn retention_goes_on_once_a_region_that_was_never_founded_is_undone() {
+    let (mut world, _) = cluster(&[3, 3]);
+    let topics_in = |world: &mut World, region, is_new: bool| {
+        let process = world.new_process(region);
+        let client = process.client();
+        world.block_on(&process, async move {
+            if is_new {
+                client.create_topic("orders", 1).await.unwrap();
+            }
+            client.topics().await.unwrap().len()
+        })
+    };
+    topics_in(&mut world, EAST, true);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.introduce_unfounded_region(node));
+    append(&mut world);
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(2 * SECOND);
+    }
     expire(&mut world, EAST);
-    left.extend(append(&mut world));
     let new = add_region(&mut world, None);
-    assert!(matches!(read(&mut world, new, Start::Oldest), Err(ReadError::Holes { .. })));
-    assert_eq!(read(&mut world, new, Start::Remains), Ok(left));
+    assert_eq!(topics_in(&mut world, new, false), 1);
+}
+
+/// BUG-5004.
+#[test]
+fn a_node_with_an_old_cluster_file_gives_up_its_lanes_and_the_controller() {
+    let (mut world, entries) = cluster(&[5, 3]);
+    let (old, new) = (world.leader(EAST).unwrap(), world.add_region());
+    assert!(world.replicas(EAST, STREAM.lane).contains(&old));
+    world.nodes_of(EAST).into_iter().filter(|it| *it != old).for_each(|it| world.introduce_regions(it));
+    world.run_for(5 * SECOND);
+    keep_all(&mut world, new);
+    let session = world.new_session(new);
+    let reply = world.append_in_turn(session, 0, 1);
+    world.run_for(15 * SECOND);
+    assert!(!world.replicas(EAST, STREAM.lane).contains(&old));
+    assert_eq!(read(&mut world, EAST, Start::Beginning), Ok([entries, reply].concat()));
 }
 
 /// BUG-3155. Both regions have trimmed the shard, and compaction has erased only some of that.
 #[test]
-fn so_it_does_if_the_new_region_finds_tombstones_for_only_some_of_what_is_trimmed() {
+fn a_read_from_the_oldest_entry_of_a_new_region_fails_rather_than_leave_a_hole() {
     let (mut world, _) = cluster(&[3, 3, 3]);
     let session = world.new_session(WEST);
     let causes = world.append_in_turn(session, 0, 5);
@@ -192,7 +253,7 @@ fn a_new_region_gets_from_the_origins_former_members_what_a_third_has_trimmed() 
     assert_eq!(read(&mut world, new, Start::Beginning), Ok(entries));
 }
 
-/// Seed 85047318. East's members have a gap, so west ranks as the better source, though only east's word counts.
+/// Seed 85047318. East's members have a gap, so west ranks as the better source, though east must be asked too.
 #[test]
 fn a_new_region_hears_of_a_trim_from_an_origin_whose_members_are_new() {
     let (mut world, _) = cluster(&[12, 3, 3]);

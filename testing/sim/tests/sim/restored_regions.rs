@@ -89,6 +89,34 @@ fn three_regions() -> (World, AppendId) {
     (world, first)
 }
 
+/// BUG-5011. Far has admitted more epochs of the lost history than the new one has.
+#[test]
+fn a_stopped_regions_retention_keeps_what_only_it_has() {
+    let mut shape = Shape::of(&[3, 3], 2, 2);
+    shape.storage.retain_age = Some(Duration::from_secs(1));
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    append(&mut world, session, 0);
+    world.run_for(AMPLE);
+    let disks = world.back_up_region(EAST);
+    for _ in 0..10 {
+        outgrow(&mut world, EAST);
+    }
+    world.isolate(EAST);
+    world.roll_back(&disks);
+    world.run_for(AMPLE);
+    let only_here = outgrow(&mut world, EAST);
+    world.run_for(AMPLE);
+    world.mend_all();
+    world.run_for(2 * AMPLE);
+    assert!(has_stopped(&world, EAST));
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &SHARDS, Start::Remains, Until::Forever);
+    world.run_for(AMPLE);
+    let delivered = &world.reading(reader).delivered;
+    assert!(only_here.iter().all(|it| delivered.contains(it)), "{} are left", delivered.len());
+}
+
 /// BUG-3096.
 #[test]
 fn a_stopped_region_lists_its_topics_and_gives_their_entries() {

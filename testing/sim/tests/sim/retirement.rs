@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::retirement::{Retirement, Step};
-use sennit::{AppendError, Loss, Outage, Refused, RetireError, Retired};
+use sennit::{AppendError, Loss, Outage, Refused, Retain, RetireError, Retired};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{AppendId, Death, Fate, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Report};
@@ -269,4 +269,73 @@ fn accepting_a_loss_still_drains_a_region_to_the_survivors_that_answer() {
     });
     assert!(matches!(outcome, Ok(Retired::WithLoss { .. })), "{outcome:?}");
     assert_eq!(world.replay(EAST, &[0]), [last]);
+}
+
+fn set_retain_age(world: &mut World, region: Origin, age: Option<Duration>) {
+    world.change_settings(region, false, |it| it.set_retain_age(age)).unwrap();
+}
+
+#[track_caller]
+fn assert_it_has_the_only_copy(world: &mut World, region: Origin, why: &str) {
+    let refusal = retire(world, region, Loss::Refuse, |world, _| world.run_for(SECOND));
+    assert!(
+        matches!(&refusal, Err(RetireError::OnlyCopy { reason, .. }) if reason.contains(why)),
+        "{refusal:?}"
+    );
+    assert!(append(world, region).is_ok(), "a refusal has changed something");
+}
+
+/// BUG-5002. A topic that is kept for ever has the other shards expire by cutoffs.
+#[test]
+fn a_region_that_keeps_more_than_any_other_is_retired_only_if_that_loss_is_accepted() {
+    for has_kept_topic in [false, true] {
+        let mut shape = Shape::plain(2);
+        shape.storage.retain_age = Some(SECOND);
+        let mut world = World::healthy(shape);
+        set_retain_age(&mut world, CENTRAL, Some(3600 * SECOND));
+        if has_kept_topic {
+            let process = world.new_process(EAST);
+            let client = process.client();
+            world.block_on(&process, async move {
+                client.create_topic_with("kept", 1, Retain::Forever).await.unwrap()
+            });
+        }
+        append(&mut world, EAST).unwrap();
+        world.run_for(5 * SECOND);
+        assert_it_has_the_only_copy(&mut world, CENTRAL, "keeps older entries from east");
+        set_retain_age(&mut world, EAST, Some(3600 * SECOND));
+        assert_it_has_the_only_copy(&mut world, CENTRAL, "keeps older entries from east");
+        let outcome = retire(&mut world, CENTRAL, Loss::Accept, |world, _| world.run_for(SECOND));
+        assert_eq!(outcome, Ok(Retired::WithOnlyCopies));
+    }
+}
+
+/// BUG-5002. Central admits the entry later than east, and so keeps it until later.
+#[test]
+fn a_region_is_retired_though_the_same_retention_has_got_further_in_another() {
+    let mut shape = Shape::plain(2);
+    shape.storage.retain_age = Some(16 * SECOND);
+    let mut world = World::healthy(shape);
+    world.isolate(CENTRAL);
+    append(&mut world, EAST).unwrap();
+    world.run_for(20 * SECOND);
+    world.mend_all();
+    world.outwait(|world| world.status().regions[0].trimmed.is_empty().then(String::new));
+    assert_eq!(retire(&mut world, CENTRAL, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
+}
+
+/// BUG-5002.
+#[test]
+fn a_region_is_not_retired_while_a_survivors_bucket_is_emptied() {
+    let mut shape = Shape::plain(2);
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND);
+    let mut world = World::healthy(shape);
+    append(&mut world, CENTRAL).unwrap();
+    world.run_for(5 * SECOND);
+    world.empty_bucket(EAST);
+    world.run_for(10 * SECOND);
+    assert_it_has_the_only_copy(&mut world, CENTRAL, "east's bucket");
+    world.mark_bucket(EAST);
+    world.await_health();
+    assert_eq!(retire(&mut world, CENTRAL, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
 }

@@ -136,6 +136,12 @@ impl FailureDetector {
         alive.map(|(node, heartbeat)| (Member { node, boot_id: heartbeat.boot_id }, heartbeat))
     }
 
+    /// Whether the node's cluster file lacks a region that most nodes know.
+    pub fn lacks_region(&self, ctx: &NodeContext, node: NodeId) -> bool {
+        let count = |lacks| self.all_alive(ctx).filter(|(_, it)| it.health.lacks_region == lacks).count();
+        self.alive(ctx, node).is_some_and(|it| it.health.lacks_region) && count(true) < count(false)
+    }
+
     /// Whether that process of the node has been heard from at any time, and is known to be over.
     pub fn has_ended(&self, member: Member) -> bool {
         self.nodes

@@ -271,7 +271,10 @@ impl Planner {
     }
 
     fn is_willing(&self, view: &ClusterView, map: &ClusterMap, node: NodeId) -> bool {
-        self.can_follow(view, map, node) && !view.lacks_bucket(node) && !view.is_cramped(node)
+        self.can_follow(view, map, node)
+            && !view.lacks_bucket(node)
+            && !view.detector.lacks_region(view.ctx, node)
+            && !view.is_cramped(node)
     }
 
     /// An unfit node that is still better than no replica. One without the bucket can follow. A cramped one is taken
@@ -577,6 +580,7 @@ impl Planner {
             Some(_) if !view.is_running(member) => "does not hear the controller",
             Some(heartbeat) if heartbeat.health.leaving => "is stopping, or has diverged",
             Some(_) if !map.is_serving(member.node) => "is draining",
+            Some(_) if view.detector.lacks_region(view.ctx, member.node) => "has an old cluster file",
             Some(_) if !self.is_willing(view, map, member.node) => "has a full disk",
             Some(_) if map.set_aside.contains(&member.node) => "is set aside as slow",
             Some(_) => "is one replica too many",

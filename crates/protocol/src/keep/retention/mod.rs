@@ -45,7 +45,7 @@ use crate::messages::{
 };
 use crate::region::epoch::EpochAdvancer;
 use crate::state::{
-    AgeSample, Ages, Change, GRACE_AGE_MS, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms,
+    AgeSample, Ages, Change, GRACE_AGE_MS, Horizon, LaneState, OrderPlace, RetentionChange, TrimPoint, age_ms,
 };
 use crate::timeouts::{MAX_AGE_INTERVAL, MAX_KEY_CLOCK_STEP, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
 
@@ -549,6 +549,11 @@ impl Trimmer {
             }
         }
     }
+}
+
+/// How far the region's order has expired by age. `state` is the epoch lane's.
+pub(crate) fn age_horizon(ctx: &NodeContext, state: &LaneState) -> OrderPlace {
+    region_horizon(ctx, &state.retention.ages.expired, &OrderPlace::default())
 }
 
 /// The further of the horizons by age and by size.

@@ -22,7 +22,7 @@ use crate::timeouts::HORIZONS_LEASE;
 pub(super) fn is_in_doubt(ctx: &NodeContext, state: &LaneState) -> bool {
     state.retention.is_suspended()
         || state.settings.revision != ctx.store.settings().revision
-        // This node has an old cluster file. It would trim the topics that were logged again for a new region.
+        // It would trim the topics that were logged again for a new region, and they would not be logged once more.
         || state.logged_for().any(|regions| usize::from(regions) > ctx.setup.cluster.regions.len())
 }
 

@@ -58,6 +58,14 @@ impl Retention {
         }
     }
 
+    /// Whether this node heads the epoch lane, and the region's log is as large as its `retain_bytes`.
+    pub fn has_retain_bytes(&self, ctx: &NodeContext, epoch_lane: &Replica) -> bool {
+        let trimmer = self.trimmers.get(&epoch_lane.log().lane).and_then(|it| it.of(epoch_lane.as_head()?));
+        trimmer
+            .zip(ctx.store.settings().retain_bytes)
+            .is_some_and(|(it, bytes)| it.size_horizon.has_at_least(bytes))
+    }
+
     /// A client's trim of single shards.
     pub fn handle_trim(
         ctx: &mut NodeContext,

@@ -156,6 +156,11 @@ impl SizeHorizon {
         self.admissions.handle_answer(ctx, ticket, answer);
     }
 
+    pub fn has_at_least(&self, bytes: u64) -> bool {
+        self.lanes.values().map(|it| it.bytes_from(&OrderPlace::default())).sum::<CountedBytes>().largest()
+            >= bytes
+    }
+
     /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
     pub fn advance(&mut self, ctx: &mut NodeContext, retain_bytes: u64) {
         let (here, epoch_lane) = (ctx.setup.origin, ctx.setup.layout.epoch_lane());

@@ -478,6 +478,7 @@ impl Replica {
             waiting: self.why_waiting(ctx),
             tip: *ctx.tip(self.log.lane),
             trimmed: self.log.state.retention.trimmed(),
+            expired: self.log.state.retention.default_cutoffs(),
             reservations: if let Role::Head(head) = &self.role {
                 head.reservation_reports(ctx.now)
             } else {

@@ -8,7 +8,7 @@ use sennit_wire::{Epoch, EpochVector, Lane, Layout, Origin, Time, TopicId, Topic
 
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
-use super::joining::try_join;
+use super::joining::{forget_unfounded_regions, try_join};
 use super::order_marks::OrderMarks;
 use super::provenance::{Provenance, sources};
 use super::raises::{LoosePeriodTimer, end_loose_periods, fence_restored_raises, finish_raises};
@@ -231,6 +231,7 @@ impl EpochAdvancer {
             catalogue::lengthen_stored_group_logs(ctx, builder);
             fence_restored_raises(ctx, builder);
         }
+        forget_unfounded_regions(ctx, builder);
         catalogue::log_for_new_regions(ctx, builder);
         erasures::log_for_new_regions(ctx, builder);
         names::log_for_new_regions(ctx, builder);

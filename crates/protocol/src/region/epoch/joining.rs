@@ -17,7 +17,7 @@ use super::cut::RemoteAdmissions;
 use super::{catalogue, names};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::RecordBuilder;
-use crate::state::{Catalogue, CatalogueChange, bit};
+use crate::state::{Catalogue, CatalogueChange, Change, ErasureChange, bit};
 
 impl Catalogue {
     pub fn is_joining(&self, ctx: &NodeContext) -> bool {
@@ -85,5 +85,23 @@ pub(super) fn try_join(
     catalogue::change(ctx, builder, CatalogueChange::Joined);
     for topic in Vec::from_iter(builder.state.catalogue.topics.values().map(|it| it.definition.clone())) {
         catalogue::announce(ctx, builder, &topic);
+    }
+}
+
+/// Takes back what was logged for a region that has left the cluster file without being founded. If it is listed again,
+/// all is logged again.
+pub(super) fn forget_unfounded_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let listed = ctx.setup.cluster.regions.len() as u8;
+    if RemoteRegions::lacks_region(ctx) {
+        return;
+    }
+    if builder.state.catalogue.logged_for > listed {
+        builder.change(ctx, Change::Catalogue(Box::new(CatalogueChange::LoggedFor(listed))));
+    }
+    if builder.state.erasures.logged_for > listed {
+        builder.change(ctx, Change::Erasure(Box::new(ErasureChange::LoggedFor(listed))));
+    }
+    if builder.state.name_owners.logged_for > listed {
+        builder.change(ctx, Change::NamesLoggedFor(listed));
     }
 }

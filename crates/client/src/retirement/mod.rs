@@ -8,17 +8,24 @@
 //! 3. Every survivor admits those epochs.
 //! 4. Every survivor retires it.
 //!
+//! Before the first step and the last, every survivor must show that it [lacks nothing](crate::Doubt), and some survivor
+//! must still [keep](kept) whatever the region does.
+//!
 //! The reports show how far this has got, so a second run takes up where the first was cut short. See journal/220.
+
+mod kept;
 
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use sennit_wire::{
-    AdminCommand, Cluster, Epoch, EpochVector, Lane, Origin, RegionReport, ReplicaReport, Report,
+    AdminCommand, Cluster, Epoch, EpochVector, Lane, NodeInfo, Origin, RegionReport, ReplicaReport, Report,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::machine::{RunAdminCommand, region_name};
+use self::kept::kept_only_by;
+use crate::machine::{GatherReports, RunAdminCommand, region_name};
+use crate::status::RegionReports;
 use crate::{Client, OrderError, RetireError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -38,6 +45,8 @@ pub enum Retired {
     Drained,
     /// It was not drained. Its entries from about this time on may be lost, or all of them if there is no time.
     WithLoss { since: Option<SystemTime> },
+    /// It was drained, but may have had the only copy of some older entries.
+    WithOnlyCopies,
     /// Some survivor had retired it before.
     Earlier,
 }
@@ -54,12 +63,12 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
         let outcome = client_of(origin)?.shared().run(RunAdminCommand::new(command)).await;
         outcome.map_err(|cause| RetireError::Order { region: leaving.region_name(origin), cause })
     };
-    let ask = async |origin| {
-        let reports = client_of(origin)?.reports().await;
-        Ok(reports.into_iter().filter_map(|(_, report)| report).collect())
-    };
     let timeout = leaving.shared().with(|state, _| state.machine.timeout());
     let (mut retirement, began) = (Retirement::new(leaving.cluster(), region, loss, timeout), Instant::now());
+    let ask = async |origin| {
+        let reports = client_of(origin)?.shared().run(GatherReports::checked_within(began.elapsed())).await;
+        Ok(reports.into_iter().filter_map(|(_, report)| report).collect())
+    };
     loop {
         let reports = join_all(leaving.cluster().origins().map(&ask)).await;
         let reports = reports.into_iter().collect::<Result<Vec<_>, RetireError>>()?;
@@ -159,9 +168,16 @@ impl Retirement {
             self.progress = (admitted, elapsed);
         }
         let is_overdue = elapsed - self.progress.1 >= self.timeout;
+        let is_stopped = survey.is_retiring(self.region);
         match (survey.obstacle(), self.loss) {
-            (None, _) if !survey.is_retiring(self.region) => Ok(Step::StopAppends),
-            (None, _) if survey.is_drained() => finish(Retired::Drained),
+            (None, Loss::Accept) if !is_stopped => Ok(Step::StopAppends),
+            (None, _) if !is_stopped || survey.is_drained() => match (survey.doubt(), self.loss) {
+                (None, _) if is_stopped => finish(Retired::Drained),
+                (None, _) => Ok(Step::StopAppends),
+                (Some(_), _) if !is_overdue => Ok(Step::Wait),
+                (Some(reason), Loss::Refuse) => Err(RetireError::OnlyCopy { region, reason }),
+                (Some(_), Loss::Accept) => finish(Retired::WithOnlyCopies),
+            },
             (None, _) if !is_overdue => Ok(Step::Wait),
             (None, Loss::Refuse) => Err(RetireError::Undrained { region }),
             (Some(obstacle), Loss::Refuse) => Err(obstacle),
@@ -260,6 +276,25 @@ impl<'a> Survey<'a> {
                 .find(is_cut_off)
                 .map(|survivor| RetireError::CutOff { region: name(self.region), survivor: name(survivor) })
         }
+    }
+
+    /// Why the region may have the only copy of entries that the survivors had once admitted.
+    fn doubt(&self) -> Option<String> {
+        let doubt_of = |survivor: &Origin| {
+            let node = |it: &Report| (NodeInfo { id: it.node, ..NodeInfo::default() }, Some(it.clone()));
+            RegionReports::new(self.cluster, *survivor, &self.of(*survivor).iter().map(node).collect())
+                .doubt()
+        };
+        if let Some(doubt) = self.survivors.iter().find_map(doubt_of) {
+            return Some(doubt.to_string());
+        }
+        let staying = self.survivors.iter().filter(|it| !self.is_retiring(**it)).map(|it| self.of(*it));
+        let origin = kept_only_by(self.region, self.of(self.region), &Vec::from_iter(staying))?;
+        Some(format!(
+            "it keeps older entries from {} than any other region does. A region that is added with as long a retention \
+             copies them",
+            region_name(self.cluster, origin)
+        ))
     }
 
     /// The same, with only the survivors to which the region can be drained, if there are any.
