@@ -477,7 +477,9 @@ fn new_regions_that_lack_a_topic(count: usize) -> (World, SessionId, ShardSet, V
         it.shipment()
             .is_some_and(|it| it.stream == stream && it.records.iter().any(|it| it.index() > relogged))
     });
-    (0..count).for_each(|_| _ = world.add_region());
+    for region in Vec::from_iter((0..count).map(|_| world.add_region())) {
+        world.nodes_of(region).into_iter().for_each(|node| world.introduce_regions(node));
+    }
     for node in world.nodes_of(EAST) {
         world.crash(node);
         world.start(node);
