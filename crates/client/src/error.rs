@@ -30,9 +30,26 @@ impl AppendError {
     }
 
     /// Whether it is both safe and useful to send the same append again: it did not happen, and the cause passes.
-    /// An unknown outcome never is. To repeat those, append under an [`AppendKey`](crate::AppendKey).
+    /// Without a key, an unknown outcome never is. To repeat those, append under an [`AppendKey`](crate::AppendKey).
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Refused(refused) if refused.is_retryable())
+        self.of_this_attempt().is_some_and(|refused| refused.is_retryable())
+    }
+
+    /// What this failure says of a batch that has a key, under which another attempt may have succeeded.
+    pub(crate) fn under_key(self) -> Self {
+        match KeyedError::of_attempt(self) {
+            KeyedError::Unknown(KeyedUnknown::AttemptRefused(why)) => {
+                Self::Unknown(Unknown::AttemptRefused(why))
+            }
+            _ => self,
+        }
+    }
+
+    fn of_this_attempt(&self) -> Option<Refused> {
+        match self {
+            Self::Refused(refused) | Self::Unknown(Unknown::AttemptRefused(refused)) => Some(*refused),
+            Self::Unknown(_) => None,
+        }
     }
 
     /// Whether the cause passes, for a caller to whom a repeat is safe even if the outcome is unknown.
@@ -42,8 +59,8 @@ impl AppendError {
 
     /// The rule that the append broke, if it broke one.
     pub fn refusal(&self) -> Option<Refusal> {
-        match self {
-            Self::Refused(Refused::Because(refusal)) => Some(*refusal),
+        match self.of_this_attempt()? {
+            Refused::Because(refusal) => Some(refusal),
             _ => None,
         }
     }
@@ -81,7 +98,7 @@ pub enum KeyedError {
 pub struct BatchError {
     /// Of an entry that failed.
     pub index: usize,
-    /// Unless it is a reused key, it [is definite](AppendError::is_definite) only if every failure is.
+    /// Unless it is a reused key, it [is definite](AppendError::is_definite) only if the batch has no key, and every failure is.
     pub cause: AppendError,
     /// For each entry, its stamp if it was acknowledged.
     pub stamps: Vec<Option<Stamp>>,
@@ -261,6 +278,9 @@ pub enum Unknown {
     ShutOut,
     #[error("it was sent, but {0}")]
     Outage(Outage),
+    /// Only a [batch](crate::Session::append_batch) with a key fails in this way.
+    #[error("this attempt failed, though another under its key may not have: {0}")]
+    AttemptRefused(Refused),
 }
 
 /// The client could not connect.

@@ -11,27 +11,14 @@ Promise: 37, "An append with a key is never told 'not appended'", and 34; refere
 Cause: `append_batch` puts each attempt's own `AppendError` into `BatchError::cause` (crates/client/src/recipes/batch.rs:153 and
 error.rs:85), and never passes it through `KeyedError::of_attempt`. Only HTTP's gateway does that (crates/http/src/problem.rs:139).
 """
-import os
-import shutil
 import subprocess
 import sys
-from pathlib import Path
 
 from dev_rig import DevCluster
-from script import CONTROL, folder, judge, say
+from rust_program import build
+from script import CONTROL, judge, say
 
 ELSEWHERE = "elsewhere" in sys.argv[1:]
-MANIFEST = """
-[package]
-name = "keyed-batch"
-edition = "2024"
-[dependencies]
-sennit = { path = "%s/crates/client" }
-tokio = { version = "1", features = ["macros", "rt-multi-thread"] }
-[profile.dev]
-debug = false
-[workspace]
-"""
 PROGRAM = """
 use sennit::{AppendKey, Client, ClientOptions};
 
@@ -51,19 +38,8 @@ async fn main() {
 """
 
 
-def build():
-    source, crate = Path(os.environ["SENNIT_SOURCE"]), Path(folder())
-    (crate / "src").mkdir()
-    (crate / "Cargo.toml").write_text(MANIFEST % source)
-    (crate / "src/main.rs").write_text(PROGRAM)
-    shutil.copyfile(source / "Cargo.lock", crate / "Cargo.lock")
-    target = Path(os.environ.get("CARGO_TARGET_DIR", crate / "target"))
-    subprocess.run(["cargo", "build", "--quiet", "--offline"], cwd=crate, check=True)
-    return target / "debug/keyed-batch"
-
-
 def case():
-    program = build()
+    program = build("keyed-batch", PROGRAM)
     with DevCluster(regions="east,far" if ELSEWHERE else "east", lanes=3) as cluster:
         key = cluster.connect().new_key()
 
