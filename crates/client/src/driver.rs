@@ -50,6 +50,7 @@ async fn run(shared: &Arc<Shared>, dialer: Option<&Arc<Dialer>>) {
     loop {
         let mut new_nodes = Vec::new();
         let wake_at = shared.with(|state, now| {
+            state.freezes.record_run();
             state.machine.advance(now);
             while let Some(node) = state.machine.poll_new_node() {
                 state.send_queues.entry(node.id).or_default().name.clone_from(&node.name);

@@ -38,6 +38,7 @@ mod discovery;
 mod driver;
 mod erase;
 mod error;
+mod freezes;
 pub mod json;
 mod json_input;
 mod limits;
@@ -61,6 +62,7 @@ pub mod status;
 pub mod text;
 mod topics;
 mod topology;
+mod turns;
 mod writer;
 
 pub use client::Client;

@@ -24,6 +24,7 @@ mod operations;
 mod regions;
 mod retention;
 mod rig;
+mod sdk;
 mod settings;
 mod topics;
 mod trim;

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use sennit_wire::{Anchor, ClusterId, Context, PerOrigin, SignedCommit, SignedPositions, Stamp};
 
 use super::{Caller, Pace};
+use crate::turns::Turns;
 
 /// A growing [`Context`]. Clones share it.
 #[derive(Clone, Debug)]
@@ -21,6 +22,7 @@ struct Shared {
     /// Stands in for that, if the caller has a session for each request.
     callers_pace: Option<Arc<Pace>>,
     caller: OnceLock<Box<dyn Caller>>,
+    turns: Turns,
 }
 
 #[derive(Debug)]
@@ -52,12 +54,18 @@ impl SessionState {
             own_pace,
             callers_pace,
             caller: OnceLock::new(),
+            turns: Turns::default(),
         }))
     }
 
     #[inline]
     pub(super) fn pace(&self) -> &Pace {
         self.0.callers_pace.as_deref().unwrap_or(&self.0.own_pace)
+    }
+
+    #[inline]
+    pub(crate) fn turns(&self) -> &Turns {
+        &self.0.turns
     }
 
     /// Has its appends withdrawn if this caller leaves.

@@ -397,7 +397,7 @@ impl ClientCore {
         Ok(pending)
     }
 
-    fn first_lane(&self, to: &[Destination]) -> Lane {
+    pub(crate) fn first_lane(&self, to: &[Destination]) -> Lane {
         to.first().map_or(Lane(0), |first| self.view.layout.lane_of(first.shard))
     }
 

@@ -1,0 +1,82 @@
+//! Noticing that the process has been frozen, as on a laptop or a serverless platform.
+//!
+//! An idempotency key is dated with the last stamp that the client has heard of. After a freeze that is as old as the freeze,
+//! and so are the pongs that wait in the sockets. So the first key after one waits for a round trip. The wall clock only
+//! decides when to ask, and no key's safety depends on it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant, SystemTime};
+
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+use crate::machine::SeeEpoch;
+use crate::shared::Shared;
+
+/// The driver runs every second, to ping. A gap this long is a freeze.
+const SHORTEST_FREEZE: Duration = Duration::from_secs(2);
+
+/// `new_key` cannot fail, so in an outage it goes by the old stamp after this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+/// It goes by the wall clock, since the monotonic one stops while a machine is suspended.
+#[derive(Default)]
+pub struct FreezeWatch {
+    ran_at: Option<SystemTime>,
+    /// There has been a freeze since the client last asked for the region's clock.
+    is_behind: bool,
+}
+
+impl FreezeWatch {
+    pub fn record_run(&mut self) {
+        let now = SystemTime::now();
+        let gap = self.ran_at.and_then(|at| now.duration_since(at).ok());
+        self.is_behind |= gap.is_some_and(|gap| gap >= SHORTEST_FREEZE);
+        self.ran_at = Some(now);
+    }
+}
+
+impl Shared {
+    /// Blocks until the client has the region's present clock, if it has been frozen since it last asked.
+    pub fn catch_up_after_freeze(&self) {
+        let is_behind = {
+            let state = &mut *self.state.lock();
+            state.freezes.record_run();
+            state.freezes.is_behind && state.simulation.is_none()
+        };
+        if is_behind && may_block() {
+            block_for(LONGEST_WAIT, self.run(SeeEpoch::default()));
+            let freezes = &mut self.state.lock().freezes;
+            freezes.record_run();
+            freezes.is_behind = false;
+        }
+    }
+}
+
+/// A runtime's only thread must go on, or nothing would carry the request.
+fn may_block() -> bool {
+    let Ok(runtime) = Handle::try_current() else { return true };
+    let is_in_a_task = tokio::task::try_id().is_some();
+    runtime.runtime_flavor() != RuntimeFlavor::CurrentThread
+        && (!is_in_a_task || runtime.metrics().num_workers() > 1)
+}
+
+fn block_for(limit: Duration, future: impl Future) {
+    let (mut future, began) = (pin!(future), Instant::now());
+    let waker = Waker::from(Arc::new(Unpark(thread::current())));
+    while future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending()
+        && let Some(left) = limit.checked_sub(began.elapsed())
+    {
+        thread::park_timeout(left);
+    }
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
