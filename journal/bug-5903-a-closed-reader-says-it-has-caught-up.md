@@ -1,13 +1,11 @@
 # BUG-5903: a closed Python reader says that it has caught up
 
-2027-01-10. Severity: medium. Status: **open**.
+2027-01-10. Severity: medium. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of the Rust SDK and the Python package read a balance in a `with` block, and later called `resume()`. The read ended at once, with no error, so the balance missed a withdrawal.
 
-**What happens.** `resume()` on a closed Python reader succeeds, and the read is then empty.
+**Cause.** `resume` did nothing to a closed reader, and a closed reader gives the end.
 
-**How to avoid it.** Do not use a reader after its `with` block.
+**Fix.** It raises `ValueError`, as a closed file does, and says to read again from the bookmark. Opening it again would undo another thread's `close`. Rust has no closed reader.
 
-**How it showed.** An independent test of the Rust SDK and the Python package showed it on real processes. The script's first lines give the promise and the cause.
-
-**Test.** [`sdk/a_closed_reader_says_that_it_has_caught_up.py`](../testing/reproductions/sdk/a_closed_reader_says_that_it_has_caught_up.py), listed as `open`.
+**Test.** `test_sharing.py`, and [`sdk/a_closed_reader_says_that_it_has_caught_up.py`](../testing/reproductions/sdk/a_closed_reader_says_that_it_has_caught_up.py), which takes the refusal as right.

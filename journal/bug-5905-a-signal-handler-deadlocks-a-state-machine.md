@@ -1,13 +1,13 @@
 # BUG-5905: a signal handler deadlocks a Python state machine
 
-2027-01-10. Severity: medium. Status: **open**.
+2027-01-10. Severity: medium. Status: **fixed**.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of the Rust SDK and the Python package had a handler of SIGTERM save a snapshot while the main loop was in `follow()`. The call neither returned nor failed.
 
-**What happens.** A signal handler that calls a state machine hangs, if its thread was waiting on that machine.
+**Cause.** Python runs a handler inside the blocked call, whose future holds the machine's lock. It lets go only when it is polled, which only that thread does.
 
-**How to avoid it.** Set a flag or raise in the handler, and call the machine from the main loop.
+**Fix.** While a handler's own call waits, it also polls the calls that its thread was interrupted in, and keeps their outputs for them. That covers every lock and queue, the session's of BUG-5901 among them. A refusal would have left no way to save on SIGTERM but a flag. Nothing changes between the client and the cluster.
 
-**How it showed.** An independent test of the Rust SDK and the Python package showed it on real processes. The script's first lines give the promise and the cause.
+**Cost.** The interrupted call can finish during a handler that calls the SDK. If the handler then raises, that is as if the signal had come just after the call, which reads already allow for.
 
-**Test.** [`sdk/a_signal_handler_deadlocks_a_state_machine.py`](../testing/reproductions/sdk/a_signal_handler_deadlocks_a_state_machine.py), listed as `open`.
+**Test.** `test_sharing.py`, and [`sdk/a_signal_handler_deadlocks_a_state_machine.py`](../testing/reproductions/sdk/a_signal_handler_deadlocks_a_state_machine.py).

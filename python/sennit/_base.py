@@ -113,6 +113,8 @@ class Client:
 
         It is remembered for ten minutes. A repeat that comes later, in another region or with another token raises
         OutcomeUnknown, and appends nothing. So may a first attempt, if it is over ten minutes after this call.
+
+        The first call after the process has been frozen blocks for a round trip, to date the key, and for 5 s at most.
         """
         return self._native.new_key()
 
@@ -172,7 +174,7 @@ class Reader:
         return self._native.bookmark()
 
     def resume(self, *, follow: bool = False) -> None:
-        """Goes on from the bookmark, to the present end or for ever, whether or not it had ended.
+        """Goes on from the bookmark, to the present end or for ever, whether or not it had ended. Raises ValueError if it is closed.
 
         To know when a follower has caught up, read to the end, and then call this with `follow`.
         """

@@ -177,7 +177,7 @@ class Session(_base.Session):
     ) -> Pending:
         """Begins an append, waiting only for room.
 
-        Single-shard entries keep their order, without tags or idempotency keys.
+        Single-shard entries keep the order in which their calls began, without tags or idempotency keys.
         """
         task = self._native.submit(shards, data, key, _base.pairs(headers), idempotency_key, tag, guard, unless_changed)
         # Most submits, and most outcomes in a pipeline, need no wait. Skipping `_finish` saves much of their cost.
@@ -355,12 +355,13 @@ class Member(_base.Member):
 
     async def process_batches(self, handler: Callable[[list[Entry]], Awaitable[Output | None]], *, limit: int = 1000) -> None:
         """Like `process`, with one call and one commit for up to `limit` entries."""
-        try:
-            while entries := await _finish(self._native.begin_work(limit)):
-                await _finish(self._native.finish_work(_base.output_fields(await handler(entries))))
-        except BaseException:
-            self.rewind()
-            raise
+        with self._native.processing():
+            try:
+                while entries := await _finish(self._native.begin_work(limit)):
+                    await _finish(self._native.finish_work(_base.output_fields(await handler(entries))))
+            except BaseException:
+                self.rewind()
+                raise
 
     def __aiter__(self) -> Member:
         return self

@@ -168,7 +168,7 @@ class Session(_base.Session):
     ) -> Pending:
         """Begins an append, waiting only for room.
 
-        Single-shard entries keep their order, without tags or idempotency keys.
+        Single-shard entries keep the order in which their calls began, without tags or idempotency keys.
         """
         task = self._native.submit(shards, data, key, _base.pairs(headers), idempotency_key, tag, guard, unless_changed)
         return Pending(task.wait())
@@ -378,17 +378,20 @@ class Member(_base.Member):
         It begins at the stored place, and ends when the member's entries do. If the handler raises, this rewinds and raises
         that, so the entry comes again. After the member's own retryable errors it goes on by itself, and the handler
         may get an entry again. Only one of its outputs is stored.
+
+        Until it ends, any other read, commit or `process` of this member raises RuntimeError.
         """
         self.process_batches(lambda entries: handler(entries[0]), limit=1)
 
     def process_batches(self, handler: Callable[[list[Entry]], Output | None], *, limit: int = 1000) -> None:
         """Like `process`, with one call and one commit for up to `limit` entries."""
-        try:
-            while entries := self._native.begin_work(limit).wait():
-                self._native.finish_work(_base.output_fields(handler(entries))).wait()
-        except BaseException:
-            self.rewind()
-            raise
+        with self._native.processing():
+            try:
+                while entries := self._native.begin_work(limit).wait():
+                    self._native.finish_work(_base.output_fields(handler(entries))).wait()
+            except BaseException:
+                self.rewind()
+                raise
 
     def __iter__(self) -> Member:
         return self

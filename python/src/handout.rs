@@ -3,9 +3,27 @@
 //! Python runs a signal's handler as a native call returns. If that raises, the call's result is dropped. So the package's
 //! `batch` and `__next__` catch any such exception and put the result back, and the next read gives it again.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use pyo3::prelude::*;
 
+use crate::task::Task;
 use crate::value::Entry;
+
+/// Numbers the reads of a reader or a member. Only the last can be put back, since another thread may have read after a timeout.
+#[derive(Default)]
+pub struct Reads(AtomicU64);
+
+impl Reads {
+    pub fn number(&self, mut task: Task) -> Task {
+        task.read = self.0.fetch_add(1, Relaxed) + 1;
+        task
+    }
+
+    pub fn is_last(&self, task: &Task) -> bool {
+        task.read == self.0.load(Relaxed)
+    }
+}
 
 /// An error counts as one item.
 pub struct Handout<E> {

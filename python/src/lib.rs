@@ -20,7 +20,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::{Client, Pending, Session, Writer, connect},
-        group::Member,
+        group::{Member, Processing},
         reader::Reader,
         snapshot::{Snapshot, SnapshotReader, SnapshotWriter},
         state_machine::StateMachine,

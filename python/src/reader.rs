@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use parking_lot::Mutex;
-use pyo3::exceptions::PyRuntimeError;
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use sennit::{Bookmark, Client, ReadError, Until};
 
 use crate::error;
-use crate::handout::Handout;
+use crate::handout::{Handout, Reads};
 use crate::task::{Task, Threads};
 use crate::value::Entry;
 
@@ -18,6 +18,7 @@ use crate::value::Entry;
 pub struct Reader {
     /// A task that is waiting for entries holds the only other reference.
     state: Arc<Mutex<State>>,
+    reads: Reads,
     threads: Threads,
 }
 
@@ -36,7 +37,8 @@ enum Source {
 impl Reader {
     pub fn new(reader: sennit::Reader, client: Client, threads: Threads) -> Self {
         let (before, source) = (reader.bookmark(), Source::Open { reader, client, waiting: None });
-        Self { state: Arc::new(Mutex::new(State { source, handout: Handout::default(), before })), threads }
+        let state = Arc::new(Mutex::new(State { source, handout: Handout::default(), before }));
+        Self { state, reads: Reads::default(), threads }
     }
 }
 
@@ -49,24 +51,29 @@ impl Reader {
         }
         let state = self.state.clone();
         state.lock().handout.begin_read();
-        self.threads.task(poll_fn(move |context| state.lock().poll_entries(context, batch)))
+        let task = self.threads.task(poll_fn(move |context| state.lock().poll_entries(context, batch)))?;
+        Ok(self.reads.number(task))
     }
 
     /// Ends the last `take`, and has the next give again whatever that gave.
     fn put_back(&self, task: &Task) {
         task.cancel();
-        self.state.lock().handout.put_back();
+        if self.reads.is_last(task) {
+            self.state.lock().handout.put_back();
+        }
     }
 
     fn resume(&self, follow: bool) -> PyResult<()> {
         self.threads.check()?;
-        if let State { source: Source::Open { reader, waiting, .. }, handout, .. } = &mut *self.state.lock() {
-            reader.resume(if follow { Until::Forever } else { Until::End });
-            if handout.is_error() {
-                *handout = Handout::default();
-            }
-            waiting.take().into_iter().for_each(Waker::wake);
+        let State { source: Source::Open { reader, waiting, .. }, handout, .. } = &mut *self.state.lock()
+        else {
+            return Err(PyValueError::new_err("the reader is closed; begin another read from its bookmark"));
+        };
+        reader.resume(if follow { Until::Forever } else { Until::End });
+        if handout.is_error() {
+            *handout = Handout::default();
         }
+        waiting.take().into_iter().for_each(Waker::wake);
         Ok(())
     }
 

@@ -5,9 +5,12 @@
 //!
 //! See journal/42.
 
+use std::cell::RefCell;
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::pin::Pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -15,7 +18,7 @@ use std::time::{Duration, Instant};
 use std::{mem, process};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, MaybeDone};
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyTimeoutError};
@@ -66,7 +69,7 @@ impl Threads {
             let _entered = self.runtime.enter();
             future.poll_unpin(context)
         });
-        Ok(Task(Mutex::new(Some(entered.boxed()))))
+        Ok(Task { work: Mutex::new(Some(entered.boxed())), read: 0 })
     }
 }
 
@@ -93,11 +96,15 @@ type Work = BoxFuture<'static, PyResult<Py<PyAny>>>;
 
 /// Work that has not begun until it is waited for or polled.
 #[pyclass(frozen, generic, module = "sennit._native")]
-pub struct Task(Mutex<Option<Work>>);
+pub struct Task {
+    work: Mutex<Option<Work>>,
+    /// If it is a read, its number among [its source's](crate::handout::Reads).
+    pub read: u64,
+}
 
 impl Task {
     fn take(&self) -> PyResult<Work> {
-        self.0.lock().take().ok_or_else(|| PyRuntimeError::new_err("the task is over"))
+        self.work.lock().take().ok_or_else(|| PyRuntimeError::new_err("the task is over"))
     }
 
     fn poll_with(&self, waker: &Waker) -> PyResult<Option<(Py<PyAny>,)>> {
@@ -105,7 +112,7 @@ impl Task {
         match work.poll_unpin(&mut Context::from_waker(waker)) {
             Poll::Ready(output) => Ok(Some((output?,))),
             Poll::Pending => {
-                *self.0.lock() = Some(work);
+                *self.work.lock() = Some(work);
                 Ok(None)
             }
         }
@@ -118,19 +125,21 @@ impl Task {
     #[pyo3(signature = (timeout=None))]
     fn wait(&self, py: Python<'_>, timeout: Option<Seconds>) -> PyResult<Py<PyAny>> {
         thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
-        let (mut work, deadline) = (self.take()?, timeout.map(|Seconds(timeout)| Instant::now() + timeout));
+        let deadline = timeout.map(|Seconds(timeout)| Instant::now() + timeout);
+        let mut work = MaybeDone::Future(self.take()?);
         loop {
-            if let Poll::Ready(output) = WAKER.with(|waker| work.poll_unpin(&mut Context::from_waker(waker)))
-            {
+            WAKER.with(|waker| advance(&mut work, waker));
+            if let Some(output) = Pin::new(&mut work).take_output() {
                 return output;
             }
+            WAKER.with(advance_interrupted);
             let left =
                 deadline.map_or(SIGNAL_CHECK, |deadline| deadline.saturating_duration_since(Instant::now()));
             if left.is_zero() {
                 return Err(PyTimeoutError::new_err("the timeout passed; it is safe to wait again"));
             }
             py.detach(|| thread::park_timeout(left.min(SIGNAL_CHECK)));
-            py.check_signals()?;
+            work = run_signal_handlers(py, work)?;
         }
     }
 
@@ -146,6 +155,34 @@ impl Task {
 
     pub fn cancel(&self) {
         drop(self.take());
+    }
+}
+
+thread_local! {
+    /// The work that this thread was waiting for when its running signal handlers began.
+    static INTERRUPTED: RefCell<Vec<Rc<RefCell<MaybeDone<Work>>>>> = const { RefCell::new(Vec::new()) };
+}
+
+fn advance(work: &mut MaybeDone<Work>, waker: &Waker) {
+    _ = work.poll_unpin(&mut Context::from_waker(waker));
+}
+
+/// Gives the work back, unless a handler raises.
+fn run_signal_handlers(py: Python<'_>, work: MaybeDone<Work>) -> PyResult<MaybeDone<Work>> {
+    let work = Rc::new(RefCell::new(work));
+    INTERRUPTED.with_borrow_mut(|all| all.push(work.clone()));
+    let outcome = py.check_signals();
+    INTERRUPTED.with_borrow_mut(Vec::pop);
+    outcome.map(|()| work.replace(MaybeDone::Gone))
+}
+
+/// A handler's call may need a lock or a place in a queue that the interrupted call holds, and only this thread can poll that.
+fn advance_interrupted(waker: &Waker) {
+    for work in INTERRUPTED.with_borrow(Vec::clone) {
+        // If it is borrowed, it has called the Python code that is waiting now.
+        if let Ok(mut work) = work.try_borrow_mut() {
+            advance(&mut work, waker);
+        }
     }
 }
 

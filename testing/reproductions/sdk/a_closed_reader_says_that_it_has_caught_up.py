@@ -21,7 +21,12 @@ def case():
         with contextlib.nullcontext() if CONTROL else reader:
             balance = sum(int(entry.data) for entry in reader)
         session.append(3, "-100")
-        reader.resume()
+        try:
+            reader.resume()
+        except ValueError as error:
+            assert not CONTROL
+            say("it is refused:", error)
+            return False
         balance += sum(int(entry.data) for entry in reader)
         say("at the present end the balance is", balance)
         return balance != 0
