@@ -477,6 +477,43 @@ fn status_names_a_bucket_that_keeps_versions_and_a_former_one() {
     );
 }
 
+/// BUG-5105. The object is put in the bucket after the erasure has finished, under a name that no lane committed.
+#[test]
+fn an_upload_that_lands_late_is_deleted_even_after_a_failover() {
+    let mut world = filled(&[3]);
+    let marked = world.find_marks(PEOPLE).into_iter().find(|it| it.contains('/')).unwrap();
+    let bytes = world.bucket().objects()[&marked].clone();
+    erase_people_so_far(&mut world);
+    await_erasure(&mut world, PEOPLE);
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(3 * SECOND);
+    }
+    world.bucket().objects().insert(format!("{}.{:016x}", marked.rsplit_once('.').unwrap().0, 7), bytes);
+    world.run_for(30 * SECOND);
+    assert_eq!(world.find_marks(PEOPLE), [""; 0]);
+}
+
+/// BUG-5105. The objects are from a history that went further than the region's.
+#[test]
+fn objects_that_begin_beyond_the_archive_go_if_they_have_erased_bytes() {
+    let mut ahead = filled(&[3]);
+    ahead.run_for(20 * SECOND);
+    (24..64).step_by(4).for_each(|first| {
+        append(&mut ahead, EAST, "people", first..first + 4);
+        ahead.run_for(SECOND / 2);
+    });
+    let mut world = filled(&[3]);
+    for path in ahead.find_marks(60..64).into_iter().filter(|it| it.contains('/')) {
+        let bytes = ahead.bucket().objects()[&path].clone();
+        world.bucket().objects().insert(path, bytes);
+    }
+    assert_ne!(world.find_marks(60..64), [""; 0]);
+    erase_topic(&mut world, "people");
+    await_erasure(&mut world, 0..64);
+}
+
 /// BUG-5102.
 #[test]
 fn a_region_that_joins_after_an_erasure_never_has_its_bytes() {

@@ -2,13 +2,42 @@
 //!
 //! It begins once every node has purged its disk, since nothing that is uploaded after that has erased bytes. Each pass goes
 //! through all of the lane's objects. The lane has finished only when a whole pass finds nothing to do.
+//!
+//! Nobody can withdraw a request that the bucket has whole, or learn that it will never complete. So each head of a lane that has
+//! finished *looks again*, at intervals that grow, and deletes whatever has landed late.
+
+use std::time::Duration;
 
 use sennit_storage::{Erasing, Marker};
-use sennit_wire::{Index, Stream, checksum};
+use sennit_wire::{Index, Stream, Time, checksum};
 
 use crate::context::NodeContext;
 use crate::lane::log::RecordBuilder;
 use crate::state::PurgedBucket;
+
+/// A head first looks again after this many times `upload_after`, and each interval is this many times the last.
+const BACKOFF: u32 = 4;
+
+/// When a head next looks again.
+#[derive(Default)]
+pub(super) struct Relooks {
+    /// The purge that the lane has finished, the present interval, and its end.
+    next: Option<(u64, Duration, Time)>,
+}
+
+impl Relooks {
+    /// Whether one is due, in which case it begins the next interval.
+    fn take_turn(&mut self, ctx: &NodeContext, version: u64) -> bool {
+        let next = self.next.filter(|(finished, ..)| *finished == version);
+        if next.is_some_and(|(.., due_at)| ctx.now < due_at) {
+            return false;
+        }
+        let interval =
+            next.map_or(ctx.setup.tuning.upload_after, |(_, last, _)| last).saturating_mul(BACKOFF);
+        self.next = Some((version, interval, ctx.now + interval));
+        next.is_some()
+    }
+}
 
 pub(super) struct Purging {
     /// What the lane commits if the pass finds nothing.
@@ -19,7 +48,7 @@ pub(super) struct Purging {
 }
 
 impl Purging {
-    pub fn begin_if_due(ctx: &NodeContext, builder: &RecordBuilder) -> Option<Self> {
+    pub fn begin_if_due(ctx: &NodeContext, builder: &RecordBuilder, relooks: &mut Relooks) -> Option<Self> {
         let (version, reclaims) = (ctx.store.purge().version, &builder.state.reclaims);
         let Marker::Present(marker) = ctx.store.marker() else { return None };
         let has_accepted_loss = || {
@@ -30,17 +59,25 @@ impl Purging {
             |it: &PurgedBucket| is_current(ctx, it, version) && (!it.has_left_some || has_accepted_loss());
         let has_purged =
             |node| ctx.known.ranges.nodes.get(&node).is_some_and(|it| it.inventory.purge.has_purged(version));
-        if version == 0
-            || reclaims.purged.as_ref().is_some_and(is_finished)
-            || !reclaims.superseded.is_empty()
-            || !ctx.map.present_nodes().all(has_purged)
-        {
+        if version == 0 || !reclaims.superseded.is_empty() {
+            return None;
+        }
+        let is_due = match reclaims.purged.as_ref().is_some_and(is_finished) {
+            true => relooks.take_turn(ctx, version),
+            false => ctx.map.present_nodes().all(has_purged),
+        };
+        if !is_due {
             return None;
         }
         let has_left_some = has_accepted_loss();
         let outcome =
             PurgedBucket { version, location: location(ctx), marker, has_left_some, is_versioned: false };
         Some(Self { outcome, has_found_any: false, last: None })
+    }
+
+    /// Whether a later erasure has begun, which needs a pass of its own.
+    pub fn is_outdated(&self, ctx: &NodeContext) -> bool {
+        self.outcome.version != ctx.store.purge().version
     }
 
     /// The last record of the stream that this pass must look at.

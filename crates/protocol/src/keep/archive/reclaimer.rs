@@ -18,7 +18,7 @@ use sennit_wire::{Epoch, Index, Origin, Seek, Stamp, Stream, Time};
 
 use super::backup_wait::BackupWait;
 use super::cost::MANIFESTS_PER_INTERVAL;
-use super::purging::Purging;
+use super::purging::{Purging, Relooks};
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::RecordBuilder;
 use crate::messages::BackupPoint;
@@ -41,6 +41,7 @@ pub(super) struct Reclaimer {
     stage: Stage,
     next_pass_at: Time,
     next_purge_at: Time,
+    relooks: Relooks,
 }
 
 #[derive(Default)]
@@ -68,7 +69,7 @@ impl Reclaimer {
     pub fn tick(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
         if matches!(self.stage, Stage::Idle)
             && ctx.now >= self.next_purge_at
-            && let purging @ Some(_) = Purging::begin_if_due(ctx, builder)
+            && let purging @ Some(_) = Purging::begin_if_due(ctx, builder, &mut self.relooks)
         {
             self.next_purge_at = ctx.now + retry_delay(ctx);
             let rules = Arc::new(ctx.store.drop_rules().only_for_erasure(builder.stream.lane));
@@ -90,6 +91,7 @@ impl Reclaimer {
             },
             // A bucket that has lost something may need the objects as they are, and its backup may end earlier.
             Stage::Resting(..) | Stage::Ended(..) if has_loss(ctx, builder) => Stage::Idle,
+            Stage::Resting(Pass { purging: Some(it), .. }, _) if it.is_outdated(ctx) => Stage::Idle,
             Stage::Resting(pass, until) if ctx.now >= until && may_begin_job(ctx, builder, pass.origin) => {
                 pass.begin_job(ctx, builder)
             }
@@ -211,7 +213,8 @@ impl Pass {
         if let Some(origin) = ctx.setup.cluster.origins().find(|origin| *origin > self.origin) {
             return Stage::Resting(Self { origin, next: 0, ..self }, until);
         }
-        if let Some(purged) = self.purging.and_then(Purging::outcome) {
+        let is_news = |purged: &_| builder.state.reclaims.purged.as_ref() != Some(purged);
+        if let Some(purged) = self.purging.and_then(Purging::outcome).filter(is_news) {
             reached!("a lane's part of the bucket was purged");
             change(ctx, builder, ReclaimChange::Purged(purged));
         }

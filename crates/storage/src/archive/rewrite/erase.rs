@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use sennit_wire::{Index, MAX_BUNDLED_RECORDS, Record, Seek, Stamp};
+use sennit_wire::{Index, MAX_BUNDLED_RECORDS, Record, Seek, Shard, Stamp};
 
 use super::{Examination, Examined, Examiner, Run, size_of_rows};
 use crate::archive::pages::OpenObject;
 use crate::archive::reader::{Holder, is_loss, unless_lost};
-use crate::archive::{Lost, records_named, sortable};
+use crate::archive::writer::read_trailer;
+use crate::archive::{Lost, ObjectDirectory, records_named, sortable};
 
 /// What else an examination has found, if it was for an erasure.
 #[derive(Debug, Default)]
@@ -73,7 +74,7 @@ impl Examiner<'_> {
             (examined.next, examined.objects) = (records.end() + 1, examined.objects + 1);
         }
         let end = if examined.erasing.is_last { "~".into() } else { sortable(examined.next) };
-        examined.erasing.strays = self.find_strays(job.seek.from, &end, last, &holders)?;
+        examined.erasing.strays = self.find_strays(job.seek.from, &end, &holders)?;
         examined.rewritten = run.map(|run| self.finish(run, job.id)).transpose()?;
         Ok(examined)
     }
@@ -120,27 +121,48 @@ impl Examiner<'_> {
         Ok(before.last().map_or(Stamp::ZERO, |it| Stamp::end_of(it.end.closed)))
     }
 
-    /// Among the names from that of the record `from` up to `end`. An upload that begins after `last` may be about to be committed.
-    fn find_strays(
-        &self,
-        from: Index,
-        end: &str,
-        last: Index,
-        holders: &BTreeSet<String>,
-    ) -> io::Result<Vec<String>> {
+    /// Among the names from that of the record `from` up to `end`. An upload that begins after the archive may be about to be
+    /// committed, but not if it has erased bytes (Z3). It is then from before a rollback.
+    fn find_strays(&self, from: Index, end: &str, holders: &BTreeSet<String>) -> io::Result<Vec<String>> {
         let folder = self.reader.folder.of_stream(self.reader.stream);
         let after = if from <= self.trimmed + 1 { String::new() } else { sortable(from) };
         let mut strays = Vec::new();
         for name in self.bucket.list_after(&folder, &after, end)? {
             let path = format!("{folder}/{name}");
-            if let Some(records) = records_named(&name).filter(|it| *it.start() <= last)
-                && !holders.contains(&path)
-                && !self.may_hold_any(&path, (self.trimmed + 1).max(*records.start()), *records.end())?
-            {
-                strays.push(name);
-            }
+            let Some(records) = records_named(&name).filter(|_| !holders.contains(&path)) else { continue };
+            let is_stray = match *records.start() <= self.reader.archive.index().max(self.trimmed) {
+                true => {
+                    !self.may_hold_any(&path, (self.trimmed + 1).max(*records.start()), *records.end())?
+                }
+                false => unless_lost(self.upload_has_erased_bytes(&path))?.unwrap_or(false),
+            };
+            strays.extend(is_stray.then_some(name));
         }
         Ok(strays)
+    }
+
+    /// For an object that is in no tree. A lost history's entries of an erased topic count, though they may lie beyond its place.
+    fn upload_has_erased_bytes(&self, path: &str) -> io::Result<bool> {
+        let (reader, bucket, erasure) = (self.reader, self.bucket, &self.rules.purge.erasure);
+        let bytes = bucket.get(path, None)?;
+        let Some(object) = read_trailer(&bytes) else { return Ok(false) };
+        let Some(directory) = ObjectDirectory::open(&object, 0, &bytes) else { return Ok(false) };
+        let through = |shard: Shard| match shard.topic().is_some_and(|it| erasure.topics.contains_key(&it)) {
+            true => Stamp::MAX,
+            false => erasure.through(reader.stream.origin, shard),
+        };
+        let open = OpenObject { reader, bucket, object: &object, directory: &directory };
+        for number in 0..directory.blocks.len() {
+            let may_have_some = directory.layout(number).is_none_or(|block| {
+                block.shards.iter().any(|part| part.entry_bytes > 0 && through(part.shard) > Stamp::ZERO)
+            });
+            if may_have_some
+                && open.whole_block(number)?.rows().iter().any(|row| row.has_bytes_through(through))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a search for any of these records may end at this object.
