@@ -1,13 +1,18 @@
 # BUG-5010: a longer retention does not protect a cut-off region
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of the SDKs set `forever` on one side of a split. The command succeeded, and the other side went on to delete every entry by the old age.
 
-**What happens.** Lengthening a topic's retention succeeds, while a region that has not heard goes on deleting by the old one.
+**Cause.** A change of retention asked no other region.
 
-**How to avoid it.** Change retention only while `status` is healthy.
+**Fix.** The change takes effect here as before. Unless it shortens the retention, the call then waits for every living region to answer a mark, and fails with the name of one that does not. A repeat changes nothing, and waits again. Kafka's `retention.ms` is covered too.
+Refusing the change was rejected, since this region's entries need it at once. So was stopping retention in a split, which would fill disks.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**With other events.** A shorter retention does not wait, since it may be the cure for a full disk. A retired region is not waited for. Nothing stored changes, so raises, growth, restores, overrules and quotas see nothing new.
 
-**Test.** [`sdk/a_longer_retention_does_not_protect_a_cut_off_region.py`](../testing/reproductions/sdk/a_longer_retention_does_not_protect_a_cut_off_region.py), listed as `open`.
+**What is left.** A region that has not heard still deletes by the old age. The operator now knows, and can give the same command there.
+
+**Cost.** A round trip to every region.
+
+**Test.** `a_longer_retention_takes_effect_in_a_split_but_fails_until_every_region_has_heard` in [`topic_deletion.rs`](../testing/sim/tests/sim/topic_deletion.rs), and [`sdk/a_longer_retention_does_not_protect_a_cut_off_region.py`](../testing/reproductions/sdk/a_longer_retention_does_not_protect_a_cut_off_region.py).

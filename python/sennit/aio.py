@@ -60,7 +60,10 @@ class Client(_base.Client):
         return await _finish(self._native.create_topic(name, shards, _base.retain_text(retain)))
 
     async def set_retention(self, name: str, retain: _base.Retain) -> Topic:
-        """Changes how long a topic keeps entries, in every region. "default" is the cluster's retention."""
+        """Changes how long a topic keeps entries, in every region. "default" is the cluster's retention.
+
+        A longer one takes effect here at once, but raises TopicError until every other region has heard of it.
+        """
         return await _finish(self._native.set_retention(name, _base.retain_text(retain)))
 
     async def describe_topic(self, name: str) -> Topic:
@@ -79,9 +82,12 @@ class Client(_base.Client):
         """Raises a topic's count of shards to a multiple, in every region. Each key keeps its order and its guards."""
         return await _finish(self._native.resize_topic(name, shards))
 
-    async def delete_topic(self, name: str) -> None:
-        """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard."""
-        await _finish(self._native.delete_topic(name))
+    async def delete_topic(self, name: str, *, force: bool = False) -> None:
+        """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard.
+
+        It fails unless every region answers first. With `force`, all that a silent one appends to the topic until it hears is lost.
+        """
+        await _finish(self._native.delete_topic(name, force))
 
     async def topic_size(self, topic: Topic) -> TopicSize:
         """How large and how busy a topic is in this region."""

@@ -45,7 +45,10 @@ class Client(_base.Client):
         return self._native.create_topic(name, shards, _base.retain_text(retain)).wait()
 
     def set_retention(self, name: str, retain: _base.Retain) -> Topic:
-        """Changes how long a topic keeps entries, in every region. "default" is the cluster's retention."""
+        """Changes how long a topic keeps entries, in every region. "default" is the cluster's retention.
+
+        A longer one takes effect here at once, but raises TopicError until every other region has heard of it.
+        """
         return self._native.set_retention(name, _base.retain_text(retain)).wait()
 
     def describe_topic(self, name: str) -> Topic:
@@ -64,9 +67,12 @@ class Client(_base.Client):
         """Raises a topic's count of shards to a multiple, in every region. Each key keeps its order and its guards."""
         return self._native.resize_topic(name, shards).wait()
 
-    def delete_topic(self, name: str) -> None:
-        """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard."""
-        self._native.delete_topic(name).wait()
+    def delete_topic(self, name: str, *, force: bool = False) -> None:
+        """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard.
+
+        It fails unless every region answers first. With `force`, all that a silent one appends to the topic until it hears is lost.
+        """
+        self._native.delete_topic(name, force).wait()
 
     def topic_size(self, topic: Topic) -> TopicSize:
         """How large and how busy a topic is in this region."""

@@ -100,9 +100,13 @@ impl Client {
         )
     }
 
-    fn delete_topic(&self, name: String) -> PyResult<Task> {
+    fn delete_topic(&self, name: String, force: bool) -> PyResult<Task> {
         let client = self.0.clone();
-        self.1.task(async move { client.delete_topic(&name).await.map_err(error::from_topic) })
+        self.1.task(async move {
+            let deleted =
+                if force { client.force_delete_topic(&name).await } else { client.delete_topic(&name).await };
+            deleted.map_err(error::from_topic)
+        })
     }
 
     fn topic_size(&self, topic: &Topic) -> PyResult<Task> {

@@ -216,7 +216,11 @@ class Drill(Trial, Mishaps):
             self.step("lengthen")
             for topic, choices in changes.items():
                 for region, retain in choices.items():
-                    self.client(region).set_retention(topic, retain)
+                    try:
+                        self.client(region).set_retention(topic, retain)
+                    except sennit.TopicError as error:
+                        if "is changed here" not in str(error):
+                            raise
             self.restart_a_head("central", "--wipe")
             self.pause(5)
             self.step("heal")

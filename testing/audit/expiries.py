@@ -129,7 +129,7 @@ class Expiries:
             # The other region may have raised or deleted it first.
             with passing_trouble(), suppress(sennit.TopicError):
                 if random.random() < 0.3:
-                    client.delete_topic("deleted")
+                    client.delete_topic("deleted", force=True)
                     self.events["deletions"] += 1
                 elif region == HOME and (topic := client.describe_topic(random.choice([*TOPICS, "kept"]))).shard_count < MAX_SHARDS:
                     client.resize_topic(topic.name, 2 * topic.shard_count)

@@ -33,12 +33,11 @@ def test_offsets_survive_a_trim(cluster, topic, tmp_path):
 
 
 def test_records_that_were_read_ahead_are_not_sent_once_they_are_trimmed(cluster, topic):
-    """BUG-3084."""
+    """BUG-3084 and 5312."""
     broker, admin = Connection(cluster.brokers()["east-1"]), AdminClient({"bootstrap.servers": cluster.bootstrap()})
     broker.produce(topic, batch([b"x" * 10_000] * 20))
     assert broker.fetch(topic, {0: 0}, max_bytes=1)[0].count == 1
     assert [it.result().low_watermark for it in admin.delete_records([TopicPartition(topic, 0, 10)]).values()] == [10]
-    time.sleep(0.2)
     fetched = [broker.fetch(topic, {0: 1})[0] for _ in range(2)]
     assert [it.count for it in fetched] == [0, 0] and fetched[1].error == KafkaError.OFFSET_OUT_OF_RANGE
 

@@ -57,6 +57,9 @@ pub enum Topic {
         /// Confirm it. It cannot be undone
         #[arg(long, required = true)]
         yes: bool,
+        /// Do not wait for the other regions to answer. All that one appends to the topic until it hears is lost
+        #[arg(long)]
+        force: bool,
     },
     /// Show each topic that the region knows of, and its count of shards
     List {
@@ -88,6 +91,7 @@ impl Topic {
                 print(&client.set_retention(&name, retain).await?, json)
             }
             Self::Resize { name, shards, json } => print(&client.resize_topic(&name, shards).await?, json),
+            Self::Delete { name, force: true, .. } => client.force_delete_topic(&name).await?,
             Self::Delete { name, .. } => client.delete_topic(&name).await?,
             Self::List { json } => client.topics().await?.iter().for_each(|topic| print(topic, json)),
             Self::Describe { name, key, json } => {

@@ -52,7 +52,7 @@ impl Client {
         let mut last = find().await?;
         // Another region can have made the next topic of a name only if this one has deleted the last (K3).
         if last.iter().any(Topic::is_deleted) {
-            self.hear_from_regions().await?;
+            self.hear_from_regions(TopicError::Unheard).await?;
             last = find().await?;
         }
         let mut order = Erasure::default();

@@ -610,6 +610,16 @@ pub enum TopicError {
          reach, or retired"
     )]
     Unheard(String),
+    #[error(
+        "{0} has not answered, and may go on taking entries for the topic, so it was not deleted; try again, or to delete \
+         those too, or if a disk is full, run `sennit topic delete NAME --yes --force`"
+    )]
+    DeletionUnheard(String),
+    #[error(
+        "the retention is changed here, but {0} has not answered, and may still delete entries by the old one; repeat this \
+         until it succeeds"
+    )]
+    RetentionUnheard(String),
     #[error("the catalogue of topics did not answer in time; try again, or see `sennit status`")]
     Unavailable,
     #[error(transparent)]
@@ -623,7 +633,12 @@ impl TopicError {
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,
-            Self::NotYetHere | Self::Unheard(_) | Self::Unavailable | Self::Refused(Refusal::DiskFull)
+            Self::NotYetHere
+                | Self::Unheard(_)
+                | Self::DeletionUnheard(_)
+                | Self::RetentionUnheard(_)
+                | Self::Unavailable
+                | Self::Refused(Refusal::DiskFull)
         )
     }
 }

@@ -51,32 +51,62 @@ impl Client {
         self.shared().run(ChangeTopic::new(name, TopicChange { retain: None, configs: changes })).await
     }
 
-    /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it.
+    /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it. Unless it shortens
+    /// that, it then waits for them, and [fails](TopicError::RetentionUnheard) while one may still delete by the old retention.
     pub async fn set_retention(&self, name: &str, retain: Retain) -> Result<Topic, TopicError> {
-        self.shared().run(ChangeTopic::retention(name, retain)).await
+        let before = self.describe_topic(name).await?.retain();
+        let topic = self.shared().run(ChangeTopic::retention(name, retain)).await?;
+        self.await_retention(before, retain).await.map(|()| topic)
+    }
+
+    /// One that changes nothing here waits too, since it may repeat one that failed.
+    async fn await_retention(&self, before: Retain, after: Retain) -> Result<(), TopicError> {
+        let is_shorter = before != after && before.longer(after) == before;
+        if is_shorter { Ok(()) } else { self.hear_from_regions(TopicError::RetentionUnheard).await }
     }
 
     /// Makes a change unless the topic's retention or configs have changed since this lookup. After false, look the
     /// topic up again, and work the change out afresh.
     #[doc(hidden)]
     pub async fn change_found_topic(&self, topic: &Topic, change: TopicChange) -> Result<bool, TopicError> {
-        Ok(self.shared().run(SwapSettings::new(topic.clone(), change)).await?.has_succeeded)
+        let retain = change.retain;
+        let has_succeeded = self.shared().run(SwapSettings::new(topic.clone(), change)).await?.has_succeeded;
+        if let Some(retain) = retain.filter(|_| has_succeeded) {
+            self.await_retention(topic.retain(), retain).await?;
+        }
+        Ok(has_succeeded)
     }
 
     /// Deletes a topic and all of its entries, here at once and in the other regions as they hear of it. Whatever those
-    /// append to it meanwhile is deleted too. It needs the grant to trim the topic.
+    /// append to it meanwhile is deleted too, so it is [refused](TopicError::DeletionUnheard) unless they all answer first. It needs
+    /// the grant to trim the topic.
     ///
     /// The name is free once every region has heard. A [`Topic`], bookmark or group of the old topic never stands for the new one.
     pub async fn delete_topic(&self, name: &str) -> Result<(), TopicError> {
+        self.delete_found_topic(&self.find_to_delete(name).await?).await
+    }
+
+    /// Like [`Self::delete_topic`], though some region does not answer. **All that it appends to the topic until it hears is lost.**
+    pub async fn force_delete_topic(&self, name: &str) -> Result<(), TopicError> {
+        self.force_delete_found_topic(&self.find_to_delete(name).await?).await
+    }
+
+    async fn find_to_delete(&self, name: &str) -> Result<Topic, TopicError> {
         if name == sennit_wire::KAFKA_GROUPS_TOPIC {
             return Err(crate::BadTopic::Permanent.into());
         }
-        self.delete_found_topic(&self.describe_topic(name).await?).await
+        self.describe_topic(name).await
     }
 
     /// Like [`Self::delete_topic`], but it never deletes a later topic of the same name.
     #[doc(hidden)]
     pub async fn delete_found_topic(&self, topic: &Topic) -> Result<(), TopicError> {
+        self.hear_from_regions(TopicError::DeletionUnheard).await?;
+        self.force_delete_found_topic(topic).await
+    }
+
+    #[doc(hidden)]
+    pub async fn force_delete_found_topic(&self, topic: &Topic) -> Result<(), TopicError> {
         self.shared().run(DeleteTopic::new(topic.id())).await
     }
 
@@ -126,12 +156,14 @@ impl Client {
     }
 
     /// Waits until this region has all that the other living ones had written before the call. It needs a grant to trim or erase.
-    pub(crate) async fn hear_from_regions(&self) -> Result<(), TopicError> {
+    /// `unheard` makes the error from the name of one that does not answer.
+    #[doc(hidden)]
+    pub async fn hear_from_regions(&self, unheard: fn(String) -> TopicError) -> Result<(), TopicError> {
         if self.shared().with(|state, _| state.machine.origins()) == 1 {
             return Ok(());
         }
         let epoch = self.shared().run(MarkCatalogue::default()).await?;
-        self.shared().run(HearFromRegions::new(Some(epoch), None)).await.map_err(TopicError::Unheard)
+        self.shared().run(HearFromRegions::new(Some(epoch), None)).await.map_err(unheard)
     }
 
     /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it, and asks no node until it hears that some topic is deleted or resized.

@@ -350,7 +350,9 @@ impl From<TopicError> for Problem {
             | TopicError::OtherRetention { .. }
             | TopicError::Collision(_)
             | TopicError::BeingDeleted(_) => (StatusCode::CONFLICT, "topic_exists"),
-            TopicError::Unheard(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            TopicError::Unheard(_) | TopicError::DeletionUnheard(_) | TopicError::RetentionUnheard(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
             TopicError::NotYetHere => (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here"),
             TopicError::Unavailable | TopicError::Outage(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")

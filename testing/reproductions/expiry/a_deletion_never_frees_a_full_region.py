@@ -27,7 +27,7 @@ def case(folder):
             break
         time.sleep(0.002)
     time.sleep(2)
-    cluster.show("topic", "delete", "junk", "--yes", "--region", "east")
+    cluster.show("topic", "delete", "junk", "--yes", "--force", "--region", "east")
     session.append(orders, "later")
 
     def has_caught_up():
@@ -39,7 +39,7 @@ def case(folder):
     if not is_freed:
         print(cluster.run("status").stdout)
         cluster.show("--region", "east", "topic", "create", "junk", "--shards", 1, "--timeout", "3s")
-        cluster.show("topic", "delete", "junk", "--yes", "--region", "far")
+        cluster.show("topic", "delete", "junk", "--yes", "--force", "--region", "far")
         say("after deleting it in far too:", wait_until(has_caught_up, 40))
     return ["far is still full and behind, 60 s after the deletion"] * (not is_freed)
 

@@ -19,7 +19,8 @@ def case(folder):
     cluster.split(("east", "far"))
     split_at = time.monotonic()
     assert cluster.show("--region", "far", "topic", "set-retention", "ledger", "20s").returncode == 0
-    if cluster.show("--region", "east", "topic", "set-retention", "ledger", "forever").returncode:
+    repeated = cluster.show("--region", "east", "topic", "set-retention", "ledger", "forever")
+    if repeated.returncode and "is changed here" not in repeated.stderr:
         return []
     cluster.heal()
     cluster.must("status", "--wait", 60)

@@ -143,7 +143,7 @@ class Life:
             elif what == "drop":
                 topic = client.describe_topic(random.choice(["temp1", "temp2"]))
                 more = {"life": topic.shard(0), "name": topic.name}
-                client.delete_topic(topic.name)
+                client.delete_topic(topic.name, force=True)
             elif what == "retain":
                 more = {"topic": random.choice(["longer", "shorter"])}
                 client.set_retention(more["topic"], {"longer": "forever", "shorter": "25s"}[more["topic"]])

@@ -112,7 +112,7 @@ impl Program {
             assert!(entries.iter().all(|it| it.data == data), "K3: a topic has another's entries");
             if self.random.one_in(4) {
                 self.client.resize_topic("drafts", 2 * topic.shard_count()).await.ok();
-            } else if self.random.bool() && self.client.delete_topic("drafts").await.is_ok() {
+            } else if self.random.bool() && self.client.force_delete_topic("drafts").await.is_ok() {
                 self.books.borrow_mut().deleted.insert(topic.id());
                 assert!(session.append(&topic, &data).await.is_err(), "K3: a deleted topic took an append");
             }

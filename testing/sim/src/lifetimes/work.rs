@@ -180,7 +180,7 @@ impl Task {
         let client = self.session.client();
         let outcome = match (old, new) {
             _ if erased.is_some() => client.erase_topic(name).await.map(|()| None),
-            (_, None) => client.delete_topic(name).await.map(|()| None),
+            (_, None) => client.force_delete_topic(name).await.map(|()| None),
             (None, Some(new)) => client.create_topic_with(name, new.shards, new.retain).await.map(Some),
             (Some(old), Some(new)) if old.shards != new.shards => {
                 client.resize_topic(name, new.shards).await.map(Some)
@@ -188,7 +188,11 @@ impl Task {
             (Some(old), Some(new)) if old.label != new.label => {
                 client.alter_configs(name, [("label".into(), new.label)].into()).await.map(Some)
             }
-            (_, Some(new)) => client.set_retention(name, new.retain).await.map(Some),
+            (_, Some(new)) => match client.set_retention(name, new.retain).await {
+                // It has taken effect in this region.
+                Err(TopicError::RetentionUnheard(_)) => Ok(None),
+                outcome => outcome.map(Some),
+            },
         };
         match outcome {
             Err(TopicError::BeingDeleted(_)) => {

@@ -38,7 +38,7 @@ impl Program {
             let stamp = session.append(&topic, letter).await;
             self.books.borrow_mut().letters.acknowledged.entry(topic.id()).or_default().extend(stamp);
             match self.random.u32(..100) {
-                0 => _ = self.client.delete_topic(TOPIC).await,
+                0 => _ = self.client.force_delete_topic(TOPIC).await,
                 1 => {
                     let Ok(end) = session.read([&topic], Start::End, Until::End).await else { continue };
                     session.trim([&topic], &end.bookmark()).await.ok();

@@ -80,7 +80,9 @@ impl Rig {
     }
 
     fn delete_people(&mut self) {
-        run(&mut self.world, &self.process, async |client| client.delete_topic("people").await.unwrap());
+        run(&mut self.world, &self.process, async |client| {
+            client.force_delete_topic("people").await.unwrap()
+        });
     }
 
     fn await_freeing(&mut self) {

@@ -52,7 +52,7 @@ async fn trim(session: &Session, name: &str) {
     let topic = session.client().topic(name).await.unwrap();
     let mut reader = session.read([&topic], Start::Oldest, Until::End).await.unwrap();
     while reader.next().await.is_some() {}
-    session.trim([&topic], &reader.bookmark()).await.unwrap();
+    session.commit_trim([&topic], &reader.bookmark()).await.unwrap();
 }
 
 /// Each topic's shards, retention and entries.
@@ -359,7 +359,7 @@ fn a_deletion_waits_for_the_entries_before_it_whether_its_region_is_lost_or_rest
         let before = topics(&mut it, WEST);
         it.world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(0)));
         create(&mut it, "copy", Retain::Forever);
-        it.run_in(EAST, async |session| session.client().delete_topic("original").await.unwrap());
+        it.run_in(EAST, async |session| session.client().force_delete_topic("original").await.unwrap());
         it.world.run_for(6 * SECOND);
         if is_restored {
             it.restore(WEST);

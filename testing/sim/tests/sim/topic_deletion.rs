@@ -50,7 +50,7 @@ fn a_deletion_in_a_split_takes_both_sides_entries_and_frees_the_name_at_the_heal
     world.isolate(WEST);
     let topic = old.clone();
     run(&mut world, &east, async move |client| {
-        client.delete_topic("orders").await.unwrap();
+        client.force_delete_topic("orders").await.unwrap();
         assert_is_refused(&client, &topic).await;
         assert_eq!(client.topics().await.unwrap(), []);
         assert_eq!(client.delete_topic("orders").await, Err(TopicError::Unknown("orders".into())));
@@ -75,6 +75,63 @@ fn a_deletion_in_a_split_takes_both_sides_entries_and_frees_the_name_at_the_heal
         assert_eq!(left, Ok(String::new()));
     }
     world.finish();
+}
+
+/// BUG-5009.
+#[test]
+fn a_deletion_is_refused_until_every_living_region_answers() {
+    for is_retired in [false, true] {
+        let mut world = World::healthy(Shape::plain(2));
+        let [east, west] = [EAST, WEST].map(|region| world.new_process(region));
+        let topic = run(&mut world, &east, async |client| fill(client, 1, "e").await);
+        world.run_for(Duration::from_secs(1));
+        world.isolate(WEST);
+        let refused = run(&mut world, &east, async |client| client.delete_topic("orders").await);
+        assert!(matches!(refused, Err(TopicError::DeletionUnheard(_))), "{refused:?}");
+        run(&mut world, &west, async |client| fill(client, 1, "w").await);
+        if is_retired {
+            world.destroy_region(WEST);
+            world.outwait(|world| {
+                world.order(EAST, sennit_wire::AdminCommand::Retire(WEST));
+                (!world.status().healthy).then(|| world.status().to_string())
+            });
+        } else {
+            world.mend_all();
+            world.run_for(Duration::from_secs(3));
+        }
+        run(&mut world, &east, async move |client| {
+            assert_eq!(
+                read(&client, &topic, Start::Beginning).await.unwrap(),
+                if is_retired { "e" } else { "ew" }
+            );
+            client.delete_topic("orders").await.unwrap();
+        });
+    }
+}
+
+/// BUG-5010.
+#[test]
+fn a_longer_retention_takes_effect_in_a_split_but_fails_until_every_region_has_heard() {
+    let mut world = World::healthy(Shape::plain(2));
+    let [east, west] = [EAST, WEST].map(|region| world.new_process(region));
+    let hours = |count: u64| sennit::Retain::For(Duration::from_secs(3600 * count));
+    run(&mut world, &east, async move |client| {
+        client.create_topic_with("orders", 1, hours(2)).await.unwrap()
+    });
+    world.run_for(Duration::from_secs(1));
+    world.isolate(WEST);
+    run(&mut world, &east, async move |client| {
+        client.set_retention("orders", hours(1)).await.unwrap();
+        for _ in 0..2 {
+            let failed = client.set_retention("orders", hours(3)).await;
+            assert!(matches!(failed, Err(TopicError::RetentionUnheard(_))), "{failed:?}");
+            assert_eq!(client.describe_topic("orders").await.unwrap().retain(), hours(3));
+        }
+    });
+    world.mend_all();
+    run(&mut world, &east, async move |client| client.set_retention("orders", hours(3)).await.unwrap());
+    let heard = run(&mut world, &west, async |client| client.describe_topic("orders").await.unwrap());
+    assert_eq!(heard.retain(), hours(3));
 }
 
 #[test]

@@ -88,7 +88,8 @@ fn after_a_split(change: impl AsyncFn(usize, sennit::Client) + Copy + 'static) -
 fn a_retention_that_is_chosen_again_wins_over_a_concurrent_shorter_one() {
     let topics = after_a_split(async |region, client| {
         let retain = [Retain::Forever, Retain::For(Duration::from_secs(20))][region];
-        client.set_retention("ledger", retain).await.unwrap();
+        let failure = client.set_retention("ledger", retain).await.err();
+        assert_eq!(failure, (region == 0).then(|| sennit::TopicError::RetentionUnheard("central".into())));
     });
     assert_eq!(topics.map(|it| it.retain()), [Retain::Forever; 2]);
 }

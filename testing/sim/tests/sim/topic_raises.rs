@@ -952,7 +952,7 @@ fn a_reader_skips_nothing_when_a_raise_meets_a_deletion() {
             session.append(&topic, entry(number)).await.unwrap();
         }
     });
-    shop.run(EAST, async |client, _| client.delete_topic("orders").await.unwrap());
+    shop.run(EAST, async |client, _| client.force_delete_topic("orders").await.unwrap());
     shop.world.mend_all();
     shop.world.run_for(Duration::from_secs(5));
     let got = got.take();

@@ -21,7 +21,8 @@ fn a_topic_that_is_made_forever_keeps_its_groups_places_for_ever() {
             shop.world.isolate(EAST);
         }
         shop.run(EAST, async |client| join(&client).await.leave().await);
-        shop.run(WEST, async |client| client.set_retention("orders", Retain::Forever).await.unwrap());
+        let changed = shop.run(WEST, async |client| client.set_retention("orders", Retain::Forever).await);
+        assert_eq!(changed.err(), is_split.then(|| sennit::TopicError::RetentionUnheard("east".into())));
         shop.world.mend_all();
         shop.trade(1);
         shop.wait(LONGER_THAN_RETENTION);
