@@ -200,6 +200,26 @@ fn a_restore_leaves_out_an_effect_whose_cause_was_not_uploaded() {
     assert_eq!([EAST, CENTRAL].map(|region| world.replay(region, &[0, 1])), [early.clone(), early]);
 }
 
+/// BUG-5920.
+#[test]
+fn a_restore_stamps_new_entries_after_those_that_it_lost() {
+    let mut world = World::healthy(with_bucket(Shape::plain(1)));
+    let next_stamp = |world: &mut World| {
+        let session = world.new_session(EAST);
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap()
+    };
+    append(&mut world, EAST, 3);
+    await_uploads(&mut world);
+    let backup = world.mended_copy_of_bucket();
+    append(&mut world, EAST, 50);
+    let lost = next_stamp(&mut world);
+
+    world.restore_cluster(&backup, EAST).unwrap();
+    await_uploads(&mut world);
+    assert!(next_stamp(&mut world) > lost);
+}
+
 fn read_what_is_left(world: &mut World, shard: u32) -> (Vec<AppendId>, Bookmark) {
     let session = world.new_session(EAST);
     let reader = world.read(session, &[shard], Start::Oldest, Until::End);

@@ -331,7 +331,7 @@ impl Backup {
             it.topics.values().copied().chain(it.shards.iter().map(|row| row.1)).chain([it.default])
         });
         let highest = ends().map(|end| end.clock).chain(cutoffs).max().unwrap_or_default();
-        let epoch = Epoch(highest.epoch().0 + 2);
+        let epoch = Epoch(highest.epoch().0 + SKIPPED_EPOCHS);
         Ok(Restore {
             cut,
             rewound,
@@ -818,6 +818,10 @@ fn expect_whole(rewound: &Rewound) -> io::Result<()> {
     let overtaken = rewound.overtaken.values().find_map(|shards| shards.keys().next());
     overtaken.map_or(Ok(()), |shard| Err(overtaken_error(*shard)))
 }
+
+/// The lost history went on past the backup, and applications hold its stamps. New entries must come after all of those, or a
+/// read from one would skip them. By default, a region takes over a year to open so many epochs.
+const SKIPPED_EPOCHS: u64 = 4_000_000_000;
 
 const NO_POINT: &str = "a shorter retention, or another region's, has overtaken the uploads, so the backup has no consistent point";
 
