@@ -11,7 +11,7 @@ which counted against its own share, so it was soon full too. Every move restart
 
 1. A share counts only the region's own entries.
 2. A used-up share only refuses appends, and a full disk keeps its lanes while its backlog is draining. Lanes still leave if the median peer is far better off: it has a whole share free, or for a used-up share four times this disk's room. Moves use that up, so they limit themselves.
-3. Near a disk's end, copies go no faster than it is freed (BUG-5402), and none goes over 2 s ahead of admission, where retention could not free it.
+3. Near a disk's end, copies go no faster than it is freed (BUG-5402), and none goes over 2 s past an entry that awaits admission, where retention could not free it.
 4. If compaction can free nothing, a node with a backlog refuses appends half a margin before its reserve. Those appends pin the disk, and the copies need what is left.
 
 | Script, on six shared cores | 0.7.0 | Now |
@@ -22,6 +22,7 @@ which counted against its own share, so it was soon full too. Every move restart
 **What failed.** Only keeping the share from the controller ended the first script's storm, but not the second's, where disks really fill. That took rules 3 and 4. Rule 4 first applied with a bucket too, and failed
 `a_region_that_is_far_behind_catches_up_from_the_origins_bucket`: there a backlog pins nothing. It also began at the very mark where copies wait, so a catch-up refused local appends. An undersized disk first kept its lanes for good,
 since a share with less than one entry left is never quite used up. So a share counts as spent a segment early.
+Rule 3 first counted its 2 s from the last admission, and that could stop a copy for good: epochs leap when a region admits a busier one's, and epochs without entries are not admitted by themselves. A reading found it, after 1,242 scripts and 400 seeds had not.
 
 **With other features.** Trims, erasures and retention free a backlog only as before, once every region has it. A raise or growth waits for room as before. A new region's history is outside the share, by the baseline. Restores, overrules and quotas do not meet this code.
 With a region down, nothing drains, so a disk that is really full gives up its lanes after 10 s, as it did at once before.
@@ -29,4 +30,4 @@ With a region down, nothing drains, so a disk that is really full gives up its l
 **Cost.** A node at its share refuses appends to all of its lanes, cold ones too, while emptier nodes stand by. In 0.7.0 a hot lane moved on, and so outlasted a longer split. On 27 servers, refusals began 23 s into a split, and not 42.
 In return each connected region has a share, where they had one together. The factors of four and 2 s are guesses.
 
-**Tests.** `disk_shares.rs`, all of whose scripts fail on 0.7.0's rules, and those two scripts.
+**Tests.** `disk_shares.rs`, and those two scripts.

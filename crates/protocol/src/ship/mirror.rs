@@ -13,7 +13,9 @@ use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMess
 use crate::pull::{MirrorReceiver, Source, SourceFault, SourceLog};
 use crate::repair::{MissedCutoffs, Patchwork, end_of_hole, missed_tombstones};
 use crate::state::Placement;
-use crate::timeouts::{DIVERGED_SOURCE_DELAY, FEED_OVERLAP, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK};
+use crate::timeouts::{
+    DIVERGED_SOURCE_DELAY, FEED_OVERLAP, MAX_COPY_LEAD, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK,
+};
 
 #[derive(Default)]
 pub(super) struct Mirror {
@@ -33,6 +35,8 @@ pub(super) struct Mirror {
     diverged: Option<Time>,
     /// What it has stored since an epoch last closed.
     open_bytes: u64,
+    /// The epoch of an entry that awaited admission when it was stored. A later one replaces it once it is admitted.
+    awaited_entry: Epoch,
     /// The lane's trim at the last tick.
     trimmed: Index,
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
@@ -75,8 +79,21 @@ impl Mirror {
             }
             self.open_bytes = 0;
         }
+        if self.awaited_entry <= ctx.tip(stream.lane).deps[stream.origin] {
+            self.awaited_entry = ctx.store.tip(stream).newest_entry;
+        }
         self.record_stored(&ctx.store, stream);
         bytes
+    }
+
+    /// Whether the copy has gone [`MAX_COPY_LEAD`] past an entry that its region has yet to admit.
+    ///
+    /// Holding such copies back cannot deadlock: each has closed the oldest of all those entries, which can thus be admitted.
+    /// Counting from the last admission could, since epochs leap, and those without entries are not admitted by themselves.
+    pub fn is_far_ahead(&self, ctx: &NodeContext, stream: Stream) -> bool {
+        let lead = (MAX_COPY_LEAD.as_micros() / ctx.setup.tuning.epoch.as_micros().max(1)).max(2) as u64;
+        self.awaited_entry > ctx.tip(stream.lane).deps[stream.origin]
+            && ctx.store.tip(stream).closed.0 >= self.awaited_entry.0 + lead
     }
 
     fn store(&mut self, ctx: &mut NodeContext, stream: Stream, records: Vec<Record>) -> u64 {

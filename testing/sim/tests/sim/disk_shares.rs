@@ -91,9 +91,37 @@ fn a_backlog_that_was_compacted_refuses_no_append_in_the_region_that_copies_it()
         world.run_for(STEP);
     }
     world.mend_all();
-    for _ in 0..200 {
+    for _ in 0..1000 {
         assert!(is_taken(&mut world, &central, vec![1; 100]), "a local append was refused");
-        world.run_for(5 * STEP);
+        world.run_for(STEP);
     }
     assert!(world.status().healthy, "{}", world.status());
+}
+
+/// A region's epochs leap when it admits a busier one's. No region admits epochs that have no entries by themselves, so a
+/// copy that waited for that would wait for ever.
+#[test]
+fn a_disk_with_no_headroom_copies_entries_that_follow_a_leap_of_epochs() {
+    let mut world = with_small_disks(&[3, 3, 3], 8);
+    world.isolate(EAST);
+    let [east, central] = [EAST, CENTRAL].map(|region| world.new_process(region));
+    for _ in 0..1000 {
+        let session = central.client().session();
+        world.block_on(&central, async move { session.append(0, "busy").await }).unwrap();
+        world.run_for(STEP);
+    }
+    let run_nearly_full = |world: &mut World, seconds| {
+        for _ in 0..100 * seconds {
+            world.nodes_of(FAR).into_iter().for_each(|node| world.fill_disk(node, Some(540_000)));
+            world.run_for(STEP);
+        }
+    };
+    run_nearly_full(&mut world, 3);
+    world.mend_all();
+    run_nearly_full(&mut world, 5);
+    assert!(world.nodes_of(FAR).iter().all(|it| world.server(*it).unwrap().store().headroom_bytes() == 0));
+    assert!(is_taken(&mut world, &east, "late".into()));
+    run_nearly_full(&mut world, 10);
+    let status = world.status();
+    assert!(status.lag.iter().all(|lag| lag.entries == 0), "{status}");
 }
