@@ -9,7 +9,7 @@
 //! 4. Every survivor retires it.
 //!
 //! Before the first step and the last, every survivor must show that it [lacks nothing](crate::Doubt), and some survivor
-//! must still [keep](kept) whatever the region does.
+//! must still keep whatever the region does.
 //!
 //! The reports show how far this has got, so a second run takes up where the first was cut short. See journal/220.
 

@@ -5,7 +5,7 @@
 //!                                                    └──▶ seed one disk in each region
 //! ```
 //!
-//! Lanes upload at their own pace, so their archives end at different epochs. The [cut](super::cut) is the newest epoch of each
+//! Lanes upload at their own pace, so their archives end at different epochs. The *cut* is the newest epoch of each
 //! origin such that every lane has closed it, and none links beyond the cut. An atomic entry has one stamp in all its
 //! lanes, so it is wholly on one side. Topics, retention and trims are taken back to the same cut.
 //!
