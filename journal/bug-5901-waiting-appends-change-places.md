@@ -2,7 +2,7 @@
 
 2027-01-10. Severity: high. Status: **fixed**.
 
-**How it showed.** An independent test of the Rust SDK and the Python package gathered 300 asyncio appends of 100 KB to one key. All were acknowledged, and the last one stored was version 137. Tiny entries were shuffled by a raise, and a named writer got `StaleNumber`. Rust's `join_all` did the same.
+**How it showed.** An independent test of the Rust SDK and the Python package gathered 300 asyncio appends of 100 KB to one key. All were acknowledged, and the last one stored was version 137. Tiny entries were shuffled by a raise, and a named writer got `StaleNumber`. Rust's futures wait in the same code.
 
 **Cause.** A call that waited had no place in any queue, so whichever was polled first took the room. That held for all four waits: for room, for a raise, for a topic's lookup, and for Tokio's cooperative budget.
 

@@ -162,3 +162,12 @@ def test_a_group_keeps_its_order_and_its_region(client, orders, shard):
 
     with session.join_group(f"shared-{shard}", orders, order="per-key"), session.join_group(f"shared-{shard}", orders):
         assert client.describe_group(f"shared-{shard}").order == "per-key"
+
+
+def test_each_call_of_process_goes_on_to_the_present_end(cluster, session, shard):
+    orders, handled = cluster.connect().create_topic(f"rounds-{shard}", 2), []
+    with session.join_group(f"rounds-{shard}", orders, follow=False) as member:
+        for order in [b"a", b"b", b"c"]:
+            session.append(orders, order)
+            member.process(lambda entry: handled.append(entry.data))
+            assert handled.pop() == order and not handled

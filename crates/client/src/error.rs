@@ -149,7 +149,9 @@ pub enum Refused {
     Because(Refusal),
     #[error("lane {0} could not be reached in time, so it was never sent; see `sennit status`")]
     NeverSent(Lane),
-    #[error("number {0} is used; a writer's numbers must rise from 1, and skip those that were committed")]
+    #[error(
+        "number {0} is used, or was first given to other shards; a writer's numbers must rise from 1, skip those that were committed, and keep their shards"
+    )]
     StaleNumber(u64),
     #[error("this client knows of no shard {0}; look its topic up first, or use `submit`, which does")]
     NotLookedUp(Shard),

@@ -611,6 +611,10 @@ fn a_named_writer_learns_what_was_committed() {
         [Err(sennit::Undecided::Forgotten(1)), Ok(true), Ok(false)]
     );
     assert_eq!(error(&script.numbered(&writer, 6, 0)), AppendError::Refused(Refused::StaleNumber(6)));
+    assert_eq!(error(&script.numbered(&writer, 6, 1)).refusal(), Some(Refusal::Interrupted));
+
+    let mut script = Script::new(eager());
+    let writer = script.open(standing).unwrap();
     script.numbered(&writer, 6, 1);
     assert_eq!(error(&script.numbered(&writer, 5, 1)), AppendError::Refused(Refused::StaleNumber(5)));
     let sent = script.sent(0).remove(0);

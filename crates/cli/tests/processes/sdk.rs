@@ -1,7 +1,10 @@
 //! The Rust SDK's own waits and errors.
 
+use std::sync::mpsc;
+
 use futures::future::join_all;
 use sennit::{Client, NewEntry, ShardSet, Start, Until};
+use tokio::sync::oneshot;
 
 use crate::rig::{EAST, Rig, patiently};
 
@@ -53,4 +56,34 @@ async fn the_failed_repeat_of_a_keyed_batch_has_an_unknown_outcome() {
     let repeat = pay(Some(&key), &["1", "2"]).await.unwrap_err();
     assert!(!repeat.cause.is_definite() && !repeat.to_string().contains("not appended"), "{repeat}");
     assert!(pay(None, &["1", "2"]).await.unwrap_err().cause.is_definite());
+}
+
+/// BUG-5909. The client's runtime stands still through a raise and a split, and it hears of the split first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn a_batch_is_cut_again_for_a_raise_that_its_client_hears_of_late() {
+    let rig = Rig::one_region(|plan| plan.lanes = Some(2)).await;
+    let (admin, options) = (rig.client(EAST), rig.options(EAST));
+    let topic = admin.create_topic("orders", 2).await.unwrap();
+    let ((ready, is_ready), (go, may_go)) = (oneshot::channel(), mpsc::channel());
+    let program = async move {
+        let client = Client::connect(options).await.unwrap();
+        let topic = client.topic("orders").await.unwrap();
+        ready.send(()).unwrap();
+        may_go.recv().unwrap();
+        while client.layout().lanes_in(EAST) == 2 {
+            tokio::task::yield_now().await;
+        }
+        client.session().append_batch(None, [&topic], &["1", "2", "3", "4"]).await
+    };
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let program = tokio::task::spawn_blocking(move || runtime().block_on(program));
+    is_ready.await.unwrap();
+    admin.resize_topic("orders", 8).await.unwrap();
+    rig.shell.run("admin grow --lanes 3 --yes").await.succeeds();
+    go.send(()).unwrap();
+    patiently("the batch", program).await.unwrap().unwrap();
+    let mut stored = numbers(admin, &topic).await;
+    stored.sort_unstable();
+    assert_eq!(stored, [1, 2, 3, 4]);
 }

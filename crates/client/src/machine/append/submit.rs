@@ -159,7 +159,7 @@ impl ClientCore {
             || number < named.next_number()
                 && named.was_committed_here_among(number, &self.placements(&to)) != Some(false)
         {
-            return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number))));
+            return Ok(self.refuse(sender, AppendError::Refused(Refused::StaleNumber(number))));
         }
         let mut raises = to.iter().filter_map(|it| self.view.topics.raised(it.shard)?.last_raise());
         let has_split = self.view.layout.own_splits().any(|split| split.epoch > era);

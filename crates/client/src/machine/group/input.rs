@@ -49,7 +49,9 @@ impl MemberCore {
         }
         let entries = ready!(self.poll_input(client, now, waker, limit))?;
         if entries.is_empty() {
-            return self.poll_end(client, now).map_ok(|()| None);
+            ready!(self.poll_end(client, now))?;
+            self.input.iter_mut().for_each(|input| input.has_ended = true);
+            return Poll::Ready(Ok(None));
         } else if !matches!(self.work, Delivered::Uncommitted(_)) {
             self.work = Delivered::Uncommitted(None);
         }
@@ -83,7 +85,7 @@ impl MemberCore {
             let own = self.own_part_of(start.places());
             let (began, bookmark) = (Some(own.lowest_place()), Start::Bookmark(own));
             let reader = LazyReader::new(&self.session, shards.collect(), bookmark, self.options.until);
-            self.input = Some(Input { reader, start, admitted: None, began });
+            self.input = Some(Input { reader, start, admitted: None, began, has_ended: false });
         }
         let error = loop {
             let input = self.input.as_mut().expect("it was just opened");
@@ -197,9 +199,12 @@ impl MemberCore {
                 >= self.topics.shard_count()
     }
 
-    /// Forgets what was handed out since the last commit, so that it comes again.
+    /// Forgets what was handed out since the last commit, so that it comes again. After the end, it reads on to the present end.
     pub fn rewind(&mut self, client: &mut ClientCore) {
         self.abandon_work(client);
+        if self.commit.is_none() && self.input.as_ref().is_some_and(|input| input.has_ended) {
+            self.lose_work(client);
+        }
         if let (Delivered::Lost { is_reported, .. }, None) = (&mut self.work, &self.commit) {
             *is_reported = true;
         }

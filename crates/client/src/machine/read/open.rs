@@ -100,16 +100,22 @@ fn parse_time(text: &str) -> Option<SystemTime> {
     }
     let (local, offset) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
     let &[sign @ (b'+' | b'-'), _, _, b':', _, _] = offset.as_bytes() else {
-        return parse_utc(text);
+        return parse_utc(text.strip_suffix('Z').unwrap_or(text));
     };
-    let (hours, minutes): (u64, u64) = (offset[1..3].parse().ok()?, offset[4..].parse().ok()?);
+    let part =
+        |digits: &str, limit| digits.parse::<u64>().ok().filter(|it| *it < limit && !digits.contains('+'));
+    let (hours, minutes) = (part(&offset[1..3], 24)?, part(&offset[4..], 60)?);
     let (local, offset) = (parse_utc(local)?, Duration::from_secs(60 * (60 * hours + minutes)));
     if sign == b'+' { local.checked_sub(offset) } else { local.checked_add(offset) }
 }
 
-/// The seconds may be left out.
+/// A time with no zone. The seconds may be left out.
 fn parse_utc(text: &str) -> Option<SystemTime> {
-    let text = text.strip_suffix('Z').unwrap_or(text);
+    // The library passes over some of what follows the seconds.
+    let clock = text.get("2027-01-31T".len()..)?;
+    if !clock.bytes().all(|it| matches!(it, b'0'..=b'9' | b':' | b'.')) {
+        return None;
+    }
     let seconds = if text.len() == "2027-01-31T09:30".len() { ":00" } else { "" };
     humantime::parse_rfc3339_weak(&format!("{text}{seconds}")).ok()
 }
@@ -356,6 +362,11 @@ mod tests {
         for text in ["", "ago", "noon", "2027-02-31", "2027-01-31T12:00:00+0é:0", "41.1250.3", "b1.damaged"]
         {
             assert!(text.parse::<Start>().is_err(), "{text}");
+        }
+        for zone in ["Z+2", "+2", "+02", "+0200", "Z+02:00", "++2:00", "+02:60", "ZZ", " CET"] {
+            for text in ["2027-01-31T12:00", "2027-01-31T12:00:00", "2027-01-31T12:00:00.5"] {
+                assert_eq!(parse_time(&format!("{text}{zone}")), None, "{text}{zone}");
+            }
         }
         assert!("18446744073709551615s 1000ms ago".parse::<Start>().is_err());
     }
