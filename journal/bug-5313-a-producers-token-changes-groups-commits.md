@@ -1,13 +1,16 @@
 # BUG-5313: a producer's token changes groups' commits
 
-2027-01-10. Severity: high. Status: **open**.
+2027-01-10. Severity: high. Status: fixed.
 
-**Kind.** Hostile tokens.
+**How it showed.** In an independent test of Kafka's groups, a token with only `--append all` produced a record to `_kafka.groups`, and so moved a group's commit past seven records.
 
-**What happens.** A token with only `--append all` can change every Kafka group's commits.
+**Cause.** `all` had an exception for the topics of snapshots, and none for this one.
 
-**How to avoid it.** Grant topics by name.
+**Fix.** `Grants::may_append`, which every port and the SDK ask, gives that topic only to a token that names it, or to an administrator's `all`. A node now checks each entry of such a token's batches, where it checked the first.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** An operator's token with `--append all` and no `--admin` can no longer move or mark Kafka's groups. A batch of a token with `all` is walked once more, as a narrower token's always was.
+It has no bearing on raises, trims, erasures, growth, restores, overrules, new regions or quotas.
 
-**Test.** [`kafka_groups/a_producers_token_changes_a_groups_commit.py`](../testing/reproductions/kafka_groups/a_producers_token_changes_a_groups_commit.py), listed as `open`.
+**What is left.** `all` still covers `_group.NAME` and `_home.TOPIC`, since members and replicas write those with their own tokens, and a shard's id does not show that it is one.
+
+**Tests.** `the_grant_to_append_to_all_leaves_out_kafkas_groups`, and `kafka_groups/a_producers_token_changes_a_groups_commit.py` in `testing/reproductions`.

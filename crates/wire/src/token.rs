@@ -108,9 +108,12 @@ impl Grants {
     }
 
     /// Whoever writes a snapshot chooses what the next trim behind it deletes, so that needs the grant to trim too.
+    /// Whoever writes to Kafka's groups can change every commit, so only an administrator has those by `all`.
     #[inline]
     pub fn may_append(&self, shard: Shard) -> bool {
-        self.append.contains(shard) && (!shard.holds_snapshots() || self.admin || self.trim.contains(shard))
+        let is_left_out = (shard.holds_snapshots() && !self.trim.contains(shard))
+            || (shard.holds_kafka_groups() && self.append.is_all());
+        self.append.contains(shard) && (self.admin || !is_left_out)
     }
 
     /// The shards that it may trim.

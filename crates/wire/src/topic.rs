@@ -71,10 +71,16 @@ impl Shard {
     /// Whether its entries are *control records*, for which a full disk keeps room: it is a consumer group's log, or the
     /// index of some snapshots. The id of a native group's log does not show that, so the caller must say.
     pub fn is_control(self, is_group_log: impl FnOnce(TopicId) -> bool) -> bool {
-        static KAFKA_GROUPS: LazyLock<Option<TopicId>> =
-            LazyLock::new(|| TopicId::of(KAFKA_GROUPS_TOPIC).ok());
         (self.holds_snapshots() && self.number() == 0)
-            || self.topic().is_some_and(|topic| Some(topic) == *KAFKA_GROUPS || is_group_log(topic))
+            || self.holds_kafka_groups()
+            || self.topic().is_some_and(is_group_log)
+    }
+
+    #[inline]
+    pub fn holds_kafka_groups(self) -> bool {
+        static KAFKA_GROUPS: LazyLock<TopicId> =
+            LazyLock::new(|| TopicId::of(KAFKA_GROUPS_TOPIC).expect("the name is valid"));
+        self.topic() == Some(*KAFKA_GROUPS)
     }
 }
 

@@ -142,13 +142,9 @@ impl Permissions<'_> {
         let grants = &self.0.grants;
         match body {
             _ if grants.append.is_empty() => false,
+            _ if grants.admin && grants.append.is_all() => true,
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
-                // `all` leaves out only the topics of snapshots, and the head refuses those in any later entry.
-                let checked = if grants.append.is_all() { 1 } else { usize::MAX };
-                batch_entries(batch)
-                    .map_while(Result::ok)
-                    .take(checked)
-                    .all(|(shard, _)| grants.may_append(shard))
+                batch_entries(batch).map_while(Result::ok).all(|(shard, _)| grants.may_append(shard))
             }
             Body::Claim(..) => true,
             Body::Atomic { shards, .. } => shards.iter().all(|shard| grants.may_append(*shard)),

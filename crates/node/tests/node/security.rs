@@ -304,6 +304,29 @@ async fn an_administrator_has_room_in_a_catalogue_that_other_tokens_have_filled(
     assert_eq!(created(&fixture.admin, 11).await, 1000);
 }
 
+/// BUG-5313.
+#[tokio::test]
+async fn the_grant_to_append_to_all_leaves_out_kafkas_groups() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let importer = fixture.add_token("importer", "all", "all");
+    let operator = fixture.add_token("operator", sennit_wire::KAFKA_GROUPS_TOPIC, "none");
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    let topic = admin.create_topic_with(sennit_wire::KAFKA_GROUPS_TOPIC, 16, Retain::Forever).await.unwrap();
+    let shard = topic.shards().find(|it| admin.cluster().layout().lane_of(*it) == Lane(0)).unwrap();
+    for token in [&operator, &fixture.admin] {
+        fixture.client("east", token).await.session().append(shard, "").await.unwrap();
+    }
+    let mut raw = Raw::client(&fixture, Some(&importer)).await.unwrap();
+    for shards in [&[shard][..], &[Shard(0), shard]] {
+        let mut batch = Vec::new();
+        shards.iter().for_each(|shard| put_batch_entry(&mut batch, *shard, b"\0entry"));
+        assert!(is_forbidden(&mut raw, &append(Sequence::Batches, Body::Batch(batch.into()))).await);
+        let body = Body::Atomic { shards: shards.into(), key: None, tagging: None, data: Bytes::new() };
+        assert!(is_forbidden(&mut raw, &append(Sequence::Atomics, body)).await);
+    }
+}
+
 /// Whoever writes a snapshot chooses what the next trim deletes.
 #[tokio::test]
 async fn only_a_token_that_may_trim_a_snapshots_topic_may_append_to_it() {
