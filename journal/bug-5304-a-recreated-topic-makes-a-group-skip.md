@@ -1,13 +1,15 @@
 # BUG-5304: a recreated topic makes a group skip
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of Kafka's groups, one of a merged topic's two topics was recreated. Its group lost its commit, and skipped the other's records. Also, a commit that was out of range outlasted its topic.
 
-**What happens.** Recreating one of a merged topic's topics makes its group skip the other's records. A commit with no bookmark outlasts its topic.
+**Cause.** A commit was dropped if any of its bookmark's topics was deleted, and never if it had no bookmark. A running consumer's offset was called a deleted topic's, which is out of range.
 
-**How to avoid it.** Reset the groups of a topic that you recreate.
+**Fix.** A commit lapses once all of its topics are gone. `Commit::predates` decides that for `OffsetFetch`, snapshots and trims alike, and replaces a probing read. A commit that is out of range names its topic by [a bound](bug-5303-a-moved-kafka-group-skips-kept-records.md).
+A merged topic's old offset is foreign, so a fetch refuses it, and the group goes on from its bookmark, with nothing had of the new topic.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of each script give the promise and the cause, which is from reading.
+**Cost.** A running consumer of such a merged topic gets `POLICY_VIOLATION`, and needs a restart or a rebalance. A commit that 0.7.0 stored with no bookmark is judged by its offset, so one of 0, or from after an overrule or a restore, can still outlast its topic.
+Raises, erasures, growth, new regions and quotas change no topic's id.
 
-**Test.** [`kafka_groups/recreating_one_topic_makes_a_merged_group_skip_another.py`](../testing/reproductions/kafka_groups/recreating_one_topic_makes_a_merged_group_skip_another.py), [`kafka_groups/a_deleted_topics_commit_counts_in_the_next.py`](../testing/reproductions/kafka_groups/a_deleted_topics_commit_counts_in_the_next.py), listed as `open`.
+**Tests.** `test_a_merged_group_keeps_its_place_in_the_topics_that_were_not_recreated`, `test_a_commit_that_is_out_of_range_goes_with_its_topic`, both properties, and mutant 5304.

@@ -1,13 +1,13 @@
 # BUG-5308: a moved merged group repeats a record
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of Kafka's groups, a member committed between two records of one atomic entry in a merged topic. In another region its successor got the first again, with no refusal.
 
-**What happens.** A group on a merged topic repeats part of an atomic entry after a move, with no refusal.
+**Cause.** No bookmark lies inside an entry, so the commit got the one before it, and nothing noted that.
 
-**How to avoid it.** Make its processing idempotent.
+**Fix.** It is stored as a bound (BUG-5303), so another region refuses the consumer unless its group accepts repeats. To be exact would take a count of records beside the bookmark, which a raise would make wrong.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** Such a move, or such a commit followed by an overrule or a restore, needs an operator, even with `client.id`.
 
-**Test.** [`kafka_groups/a_moved_merged_group_repeats_a_committed_record.py`](../testing/reproductions/kafka_groups/a_moved_merged_group_repeats_a_committed_record.py), listed as `open`.
+**Test.** `test_a_commit_inside_an_atomic_entry_of_a_merged_topic_would_repeat_only_that_entry`.

@@ -79,7 +79,7 @@ def test_each_client_stands_by_for_longer_than_it_retries_errors(cluster, topic)
             assert [int(record.value) for record in each.result()] == list(range(10, 20))
 
 
-def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_entry(cluster):
+def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_would_repeat_only_that_entry(cluster):
     east, far, topic, group = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(2), new_name()
     send(east, topic, range(10), 2)
     cluster.run("append", "--shard", f"{topic}/0-1", "10")
@@ -90,6 +90,8 @@ def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_ent
     consumer.close()
     poll_until(lambda: committed(far, group) != {0: FAR + 12})
     assert (committed(east, group), committed(far, group)) == ({0: 11}, {0: FAR + 10})
+    # BUG-5308.
+    assert Connection(cluster.brokers("far")["far-1"]).committed(group, f"_merged.{topic}") == (KafkaError.POLICY_VIOLATION, -1)
 
 
 def test_a_merged_topic_takes_on_the_shards_of_a_raise(cluster):
@@ -233,7 +235,8 @@ def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(clu
     admin = AdminClient({"bootstrap.servers": far})
     [trim] = admin.delete_records([TopicPartition(topic, 0, FAR + 11)]).values()
     assert trim.result().low_watermark == FAR + 11
-    assert FAR <= committed(far, group)[0] < FAR + 11
+    assert Connection(cluster.brokers("far")["far-1"]).committed(group, topic) == (KafkaError.POLICY_VIOLATION, -1)
+    assert committed(far, group) == {0: FAR + 11}
 
 
 def test_records_that_another_regions_bookmark_keeps_are_fetched_at_their_offsets(own_cluster):

@@ -7,13 +7,14 @@
 //! first offset = (the lane's step + the restore's step + the topic's incarnation) × 2^43 + origin × 2^39 + restore's time
 //! ```
 //!
-//! Along one cluster's history every term only rises, so a new numbering lies above all earlier ones. A restore cannot know
+//! Along one cluster's history every term only rises, so a new numbering lies above all earlier ones. A topic that takes a deleted
+//! one's name is on other lanes, so its step is the highest of any lane, as a merged order's is. A restore cannot know
 //! what came after its backup, nor of another restore from it. So it passes [`UNSEEN_STEPS`], and adds the time, on a clock
 //! that runs faster than a shard can be copied or written. TCP chooses its first sequence numbers so (RFC 793, 3.3).
 //!
 //! The first 1,024 steps fit in the 53 bits of a JavaScript number. See journal/600.
 
-use crate::{Lane, MAX_ORIGINS, Origin, Wire};
+use crate::{Lane, Layout, MAX_ORIGINS, Origin, ShardSet, TopicDefinition, Wire};
 
 /// How far apart two numberings of one region are.
 pub const OFFSET_STEP: u64 = 1 << 43;
@@ -26,6 +27,9 @@ const UNSEEN_STEPS: u64 = 64;
 /// The restores' clock began on 2026-01-01, and counts 8 million a second.
 const CLOCK_START_MS: u64 = 1_767_225_600_000;
 const OFFSETS_PER_MS: u64 = 1 << 13;
+/// A program that wants the last few entries subtracts from the end, and stops only at 0. So an offset that is at most this far
+/// below a numbering stands for its beginning. It is an eighth of a second on the restores' clock.
+const MAX_UNDERSHOOT: u64 = 1 << 20;
 
 /// What overrules have added to a lane's offsets. It never falls, and a lane that takes over another's shards must take it too.
 ///
@@ -54,14 +58,36 @@ pub struct OffsetNumberings {
 /// What is numbered: one shard, or the merged order of several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OffsetScope {
-    /// None for a merged order, which any lane may come to have a part in.
-    pub lane: Option<Lane>,
+    /// None if it goes by every lane's overrules.
+    lane: Option<Lane>,
+    topics: u32,
     /// The sum of its topics' incarnations.
-    pub incarnations: u64,
-    /// Whether any of its topics [is numbered apart](crate::TopicDefinition::is_numbered_apart).
-    pub is_apart: bool,
+    incarnations: u64,
+    /// Whether any of its topics [is numbered apart](TopicDefinition::is_numbered_apart).
+    is_apart: bool,
     /// Whether any of its shards belongs to no topic.
-    pub has_numbered_shards: bool,
+    has_numbered_shards: bool,
+}
+
+impl OffsetScope {
+    /// `topics` are those of the sets, each once.
+    pub fn of<'a>(
+        layout: Layout,
+        sets: &[ShardSet],
+        topics: impl IntoIterator<Item = &'a TopicDefinition>,
+    ) -> Self {
+        // Any lane may come to have a part in a merged order.
+        let lane = if let [ShardSet::One(shard)] = sets { Some(layout.founding_lane(*shard)) } else { None };
+        let has_numbered_shards = sets.iter().any(|set| set.range().0.topic().is_none());
+        let mut scope = Self { lane, has_numbered_shards, ..Self::default() };
+        for topic in topics {
+            scope.topics += 1;
+            scope.incarnations += u64::from(topic.options.incarnation);
+            scope.is_apart |= topic.is_numbered_apart;
+            scope.lane = scope.lane.filter(|_| !topic.is_numbered_by_all_lanes);
+        }
+        scope
+    }
 }
 
 /// The numbering that a scope has in one region.
@@ -71,10 +97,21 @@ pub struct OffsetNumbering {
     pub first: u64,
     /// The same for Kafka's clients. It is higher only where release 0.6.0 made it so.
     pub first_for_kafka: u64,
-    /// Kafka's offsets below this are sure to be a deleted topic's.
-    pub deleted_below: u64,
+    /// Offsets below this are sure to be a deleted topic's, and to name nothing that is left.
+    deleted_below: u64,
     /// An offset that is further than this beyond the end is another numbering's.
     slack: u64,
+}
+
+/// What an offset stands for in one numbering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OffsetMeaning {
+    /// The place after so many entries. It may be trimmed, or beyond the end.
+    After(u64),
+    /// A place in a topic that had the name before.
+    Deleted,
+    /// A place in another numbering, which may have entries of these shards on either side of it.
+    Foreign,
 }
 
 /// See [`OffsetNumberings::rollbacks`].
@@ -124,7 +161,9 @@ impl OffsetNumberings {
     pub fn of(&self, scope: OffsetScope, origin: Origin) -> OffsetNumbering {
         let lane = scope.lane.map_or_else(|| self.of_all_lanes(), |lane| self.of_lane(lane));
         let (added, incarnations) = (self.added_for(lane), scope.incarnations * OFFSET_STEP);
-        let deleted_below = if added == 0 { incarnations } else { 0 };
+        // The other topics of a merged order outlive the one that was deleted.
+        let is_one_topic = scope.topics == 1 && !scope.has_numbered_shards;
+        let deleted_below = if added == 0 && is_one_topic { incarnations } else { 0 };
         // Another restore from the same backup may have begun only a little higher.
         let slack = if self.restored == RestoredNumbering::default() { HOLE_WIDTH / 2 } else { 0 };
         if scope.is_apart || (scope.has_numbered_shards && self.has_shards_apart) || added > 0 {
@@ -153,11 +192,28 @@ impl OffsetNumbering {
         offset + (self.first_for_kafka - self.first)
     }
 
-    /// How many entries come before the offset, among shards that have had `end`. None if it is another numbering's.
-    /// Zero is before the first entry in every numbering.
-    pub fn count_before(self, offset: u64, end: u64) -> Option<u64> {
-        let count = if offset == 0 { 0 } else { offset.checked_sub(self.first)? };
-        (count <= end + self.slack).then_some(count)
+    /// The same numbering, as Kafka's clients have it.
+    pub fn of_kafka(self) -> Self {
+        Self { first: self.first_for_kafka, ..self }
+    }
+
+    /// The one judge of offsets, for the SDK and for Kafka's clients. `entries` is how many the shards have had. Without that,
+    /// the offset of a higher numbering passes for one beyond the end.
+    pub fn classify(self, offset: u64, entries: Option<u64>) -> OffsetMeaning {
+        match offset.checked_sub(self.first) {
+            Some(count) if entries.is_none_or(|it| count <= it + self.slack) => OffsetMeaning::After(count),
+            Some(_) => OffsetMeaning::Foreign,
+            None if offset == 0 || self.first - offset <= MAX_UNDERSHOOT => OffsetMeaning::After(0),
+            None if offset < self.deleted_below => OffsetMeaning::Deleted,
+            None => OffsetMeaning::Foreign,
+        }
+    }
+}
+
+impl OffsetMeaning {
+    /// None unless the offset is of this numbering.
+    pub fn count(self) -> Option<u64> {
+        if let Self::After(count) = self { Some(count) } else { None }
     }
 }
 
@@ -209,12 +265,105 @@ mod tests {
             for (place, one) in all.iter().enumerate() {
                 assert!(one.first < 1 << 53);
                 for offset in [one.first + 1, one.first + ENTRIES] {
-                    let takers =
-                        all.iter().enumerate().filter(|it| it.1.count_before(offset, ENTRIES).is_some());
+                    let takers = all
+                        .iter()
+                        .enumerate()
+                        .filter(|it| it.1.classify(offset, Some(ENTRIES)).count().is_some());
                     assert_eq!(Vec::from_iter(takers.map(|it| it.0)), [place]);
                 }
             }
         }
+    }
+
+    /// One numbering that a name has had, in a random history.
+    #[derive(Debug, PartialEq)]
+    struct Era {
+        origin: Origin,
+        /// Those of its topics.
+        incarnations: Vec<u32>,
+        /// How many restores, and overrules of its shards' lanes, came before it.
+        rollbacks: (u64, u64),
+    }
+
+    /// N4, over overrules, restores, recreations and regions. Trims, raises and new lanes have no part in a numbering.
+    #[test]
+    fn an_offset_never_names_two_entries_and_only_a_deleted_topics_is_called_so() {
+        const LANES: usize = 4;
+        let layout = Layout::new(400, LANES as u16, 1);
+        for seed in 0..200 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let founded = OffsetNumberings { lanes: vec![0; LANES], ..founded() };
+            let mut regions = [0, 1].map(|_| (founded.clone(), [0u64; LANES]));
+            let mut topics = ["orders", "notes"].map(|name| {
+                let topic = TopicDefinition::new(name, 1, Origin(0), crate::Retain::Forever);
+                topic.numbered_as_new()
+            });
+            let (mut backup, mut restores) = ((founded.clone(), topics.clone()), 0);
+            // For a partition of the first topic, and for the merged order of both.
+            let mut eras = [Vec::<(Era, OffsetNumbering)>::new(), Vec::new()];
+            for minute in 0..30 {
+                let (region, lane, topic) = (random.usize(..2), random.usize(..LANES), random.usize(..2));
+                match random.u32(..12) {
+                    0 => backup = (regions[region].0.clone(), topics.clone()),
+                    1 if minute > 10 => {
+                        let after = OffsetNumberings { lanes: vec![0; LANES], ..restored(&backup.0, minute) };
+                        regions = [0, 1].map(|_| (after.clone(), [0; LANES]));
+                        (topics, restores) = (backup.1.clone(), restores + 1);
+                    }
+                    2..=4 => {
+                        regions[region].0 = overruled(regions[region].0.clone(), lane);
+                        regions[region].1[lane] += 1;
+                    }
+                    _ => {
+                        topics[topic].options.incarnation += 1;
+                        topics[topic] = topics[topic].clone().numbered_as_new();
+                    }
+                }
+                let shards = topics.each_ref().map(|it| it.validate().unwrap().shard(0));
+                for (origin, (numberings, overrules)) in (0..).map(Origin).zip(&regions) {
+                    for (count, eras) in (1..).zip(&mut eras) {
+                        let (shards, topics, layout) =
+                            (&shards[..count], &topics[..count], layout.of(origin));
+                        let sets = Vec::from_iter(shards.iter().map(|it| ShardSet::One(*it)));
+                        let numbering = numberings.of(OffsetScope::of(layout, &sets, topics), origin);
+                        let overrules =
+                            shards.iter().map(|it| overrules[usize::from(layout.founding_lane(*it).0)]);
+                        let incarnations = topics.iter().map(|it| it.options.incarnation).collect();
+                        let era = Era { origin, incarnations, rollbacks: (restores, overrules.sum()) };
+                        check(seed, &era, numbering, eras);
+                        eras.push((era, numbering));
+                    }
+                }
+            }
+        }
+    }
+
+    fn check(seed: u64, era: &Era, now: OffsetNumbering, earlier: &[(Era, OffsetNumbering)]) {
+        for beginning in [0, now.first.saturating_sub(10), now.first] {
+            assert_eq!(now.classify(beginning, Some(ENTRIES)), OffsetMeaning::After(0), "seed {seed}");
+        }
+        for (old, then) in earlier.iter().filter(|(old, _)| old != era) {
+            let are_all_deleted = old.incarnations.iter().zip(&era.incarnations).all(|(old, new)| old < new);
+            for offset in [then.first + 1, then.first + ENTRIES] {
+                let meaning = now.classify(offset, Some(ENTRIES));
+                assert!(
+                    meaning == OffsetMeaning::Foreign
+                        || (meaning == OffsetMeaning::Deleted && are_all_deleted),
+                    "seed {seed}: an offset of {old:?} is {meaning:?} in {era:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_recreated_topic_from_format_8_keeps_its_own_lanes_numbering() {
+        let mut topic = TopicDefinition::new("orders", 1, Origin(0), crate::Retain::Forever);
+        (topic.options.incarnation, topic.is_numbered_apart) = (1, true);
+        let (layout, shard) = (Layout::new(400, 2, 1), topic.validate().unwrap().shard(0));
+        let numberings = overruled(founded(), usize::from(1 - layout.founding_lane(shard).0));
+        let first =
+            |topic| numberings.of(OffsetScope::of(layout, &[shard.into()], [&topic]), Origin(0)).first;
+        assert_eq!([topic.clone(), topic.numbered_as_new()].map(first), [1 << 43, 2 << 43]);
     }
 
     #[test]

@@ -138,6 +138,9 @@ pub struct TopicDefinition {
     /// Whether its offsets [differ by region](crate::OffsetNumberings) from the start. Those of a topic from before format 8
     /// do not, since users hold them. A region keeps what it had first.
     pub is_numbered_apart: bool,
+    /// Whether an overrule of any lane renumbers it. That holds for a topic that has taken a deleted one's name since format 9,
+    /// or it could begin where that one did. A region keeps what it had first.
+    pub is_numbered_by_all_lanes: bool,
 }
 
 /// The default is what a topic from before format 6 has.
@@ -596,7 +599,13 @@ impl TopicDefinition {
             loose_periods: BTreeMap::new(),
             config_revisions: ConfigRevisions::new(),
             is_numbered_apart: false,
+            is_numbered_by_all_lanes: false,
         }
+    }
+
+    /// The same, with the offsets of a topic that is created now.
+    pub fn numbered_as_new(self) -> Self {
+        Self { is_numbered_apart: true, is_numbered_by_all_lanes: self.options.incarnation > 0, ..self }
     }
 
     /// How long the topic keeps its entries.
@@ -634,6 +643,7 @@ impl TopicDefinition {
             loose_periods,
             config_revisions,
             is_numbered_apart: self.is_numbered_apart,
+            is_numbered_by_all_lanes: self.is_numbered_by_all_lanes,
         }
     }
 
@@ -734,7 +744,8 @@ impl TopicDefinition {
     pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
         let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
         let of_format_7 = ((self.loose_periods.clone(), self.config_revisions.clone()), self.group_life);
-        let since_format_7 = Trailing((of_format_7, Trailing(self.is_numbered_apart)));
+        let since_format_8 = Trailing((self.is_numbered_apart, Trailing(self.is_numbered_by_all_lanes)));
+        let since_format_7 = Trailing((of_format_7, since_format_8));
         (((fields, key_moduli), self.options.clone()), since_format_7).to_bytes().encode(out);
     }
 
@@ -742,8 +753,9 @@ impl TopicDefinition {
         let input = &mut Decoder::new(Wire::decode(input)?);
         let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
         let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
-        let Trailing((((loose_periods, config_revisions), group_life), Trailing(is_numbered_apart))) =
+        let Trailing((((loose_periods, config_revisions), group_life), Trailing(since_format_8))) =
             Wire::decode(input)?;
+        let (is_numbered_apart, Trailing(is_numbered_by_all_lanes)) = since_format_8;
         Ok((
             Self {
                 name,
@@ -755,6 +767,7 @@ impl TopicDefinition {
                 loose_periods,
                 config_revisions,
                 is_numbered_apart,
+                is_numbered_by_all_lanes,
             },
             key_moduli,
         ))
@@ -843,7 +856,10 @@ mod tests {
             (((known, definition.key_stride), BTreeMap::<Origin, u32>::new()), definition.options.clone());
         let of_format_7 =
             ((definition.loose_periods.clone(), definition.config_revisions.clone()), definition.group_life);
-        let later = (((known, of_format_7), definition.is_numbered_apart), "settings".to_string())
+        let later = (
+            ((known, of_format_7), (definition.is_numbered_apart, definition.is_numbered_by_all_lanes)),
+            "settings".to_string(),
+        )
             .to_bytes()
             .to_bytes();
         assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));

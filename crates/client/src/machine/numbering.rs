@@ -11,14 +11,7 @@ pub(crate) fn offset_scope<'a>(
     sets: &[ShardSet],
     topics: impl IntoIterator<Item = &'a Topic>,
 ) -> OffsetScope {
-    let lane = if let [ShardSet::One(shard)] = sets { Some(layout.founding_lane(*shard)) } else { None };
-    let has_numbered_shards = sets.iter().any(|set| set.range().0.topic().is_none());
-    let mut scope = OffsetScope { lane, has_numbered_shards, ..OffsetScope::default() };
-    for topic in topics {
-        scope.incarnations += u64::from(topic.incarnation());
-        scope.is_apart |= topic.listing.definition.is_numbered_apart;
-    }
-    scope
+    OffsetScope::of(layout, sets, topics.into_iter().map(|topic| &topic.listing.definition))
 }
 
 impl View {

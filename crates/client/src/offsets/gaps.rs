@@ -18,6 +18,8 @@ use crate::{ReadError, Session};
 pub struct Gaps {
     session: Session,
     shard: Shard,
+    /// The place of the offset itself.
+    start: Bookmark,
     /// Where its numbering begins.
     first: u64,
     /// Each origin's count of entries, as far as it has looked.
@@ -27,6 +29,11 @@ pub struct Gaps {
 }
 
 impl Gaps {
+    /// The offset's bookmark for another region. Unlike the reader's, it covers no later gap, whose entries that region may have.
+    pub fn start(&self) -> &Bookmark {
+        &self.start
+    }
+
     /// They ascend, and none is empty.
     pub async fn next(&mut self) -> Result<Option<Range<u64>>, ReadError> {
         if self.passed.covers(&self.trimmed) {
@@ -69,7 +76,8 @@ impl Session {
         let find = |numbering: OffsetNumbering| async move {
             let mut search = Search::new(self, shards).await?;
             let count = numbering
-                .count_before(offset, sum(&search.at_end))
+                .classify(offset, Some(sum(&search.at_end)))
+                .count()
                 .ok_or(ReadError::ForeignOffset(offset))?;
             if numbering.first + count < self.find_oldest(&mut search, shard, numbering.first).await? {
                 return Err(refusal.clone());
@@ -104,6 +112,7 @@ impl Session {
         Ok(Gaps {
             session: self.clone(),
             shard,
+            start: search.bookmark(place),
             first,
             passed: counted[0].entries,
             trimmed: counted[1].entries,

@@ -19,8 +19,7 @@ impl Client {
     /// What may have taken the shard back to an earlier time, as far as the client has heard.
     #[doc(hidden)]
     pub fn rollbacks_of(&self, shard: Shard) -> Rollbacks {
-        let scope = offset_scope(self.cluster().layout().of(self.origin()), &[shard.into()], []);
-        let lane = scope.lane.expect("one shard has a lane");
+        let lane = self.cluster().layout().of(self.origin()).founding_lane(shard);
         self.shared().state.lock().machine.routes().numberings.rollbacks(lane)
     }
 

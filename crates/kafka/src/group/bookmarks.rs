@@ -7,9 +7,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
-use sennit::{Bookmark, Client, ReadError};
+use sennit::{Bookmark, Client, ReadError, Session};
 use sennit_wire::{BookmarkPart, OFFSET_STEP, Wire, shard_ranges};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout_at};
@@ -28,53 +29,90 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After so many rounds that fail, it waits for the group's next request.
 const MAX_FAILURES: u32 = 60;
 
-#[expect(clippy::large_enum_variant, reason = "it is only returned")]
+/// What is known of an offset's place.
 pub enum Found {
-    /// None if the offset is out of range, which Kafka allows, or is before a gap, whose records another region may have.
-    Bookmark(Option<Bookmark>),
-    /// The offset is not beyond the partition's end, nor of another numbering.
-    NotYet,
+    Exact(Bookmark),
+    /// See [`Commit::encode_bound`].
+    Bound(Bookmark),
+    /// It is in a topic that had the name before.
+    Deleted,
 }
 
-/// With no deadline it does not search at all, unless the offset is beyond the end.
+impl Found {
+    /// See [`include_filtered`].
+    pub fn including(mut self, earlier: &Bookmark) -> Self {
+        if let Self::Exact(bookmark) | Self::Bound(bookmark) = &mut self {
+            include_filtered(bookmark, earlier);
+        }
+        self
+    }
+
+    /// For [`Commit::bookmark`].
+    pub fn encoded(&self) -> Option<Bytes> {
+        match self {
+            Self::Exact(bookmark) => Some(bookmark.to_bytes()),
+            Self::Bound(bookmark) => Some(Commit::encode_bound(bookmark)),
+            Self::Deleted => None,
+        }
+    }
+}
+
+/// None if it is not found in time, and the offset is neither beyond the partition's end nor of another numbering.
+/// With no deadline it searches for no such offset.
 pub async fn find(
     client: &Client,
     source: &Source,
     offset: u64,
     deadline: Option<Instant>,
-) -> Result<Found, ReadError> {
+) -> Result<Option<Found>, ReadError> {
     if let Some(deadline) = deadline.filter(|it| Instant::now() < *it)
         && let Ok(found) = timeout_at(deadline.into(), search(client, source, offset)).await
     {
-        return found.map(Found::Bookmark);
+        return found.map(Some);
     }
     let is_reached = async |offsets: &OffsetMap| {
         let end = client.session().end_offset(source.sets()).await?;
-        Ok(offsets.in_log(offset)?.is_some_and(|offset| offset <= end))
+        Ok(offsets.in_log(offset, Some(end))?.is_some_and(|offset| offset <= end))
     };
     match source.with_offsets(client, is_reached).await? {
-        true => Ok(Found::NotYet),
-        false => search(client, source, offset).await.map(Found::Bookmark),
+        true => Ok(None),
+        false => search(client, source, offset).await.map(Some),
     }
 }
 
-/// A merged topic's offset can be inside an atomic entry, which then comes again.
-async fn search(client: &Client, source: &Source, offset: u64) -> Result<Option<Bookmark>, ReadError> {
+async fn search(client: &Client, source: &Source, offset: u64) -> Result<Found, ReadError> {
     let session = client.session();
     let find = async |offsets: &OffsetMap| {
-        let Some(mut offset) = offsets.in_log(offset)? else { return Ok(None) };
-        for _ in 0..source.offsets_per_entry() {
-            match session.bookmark_at(source.sets(), offset).await {
-                Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => {
-                    offset -= 1
-                }
-                Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
-                outcome => return outcome.map(Some),
+        let Some(offset) = offsets.in_log(offset, None)? else { return Ok(Found::Deleted) };
+        match place_of(&session, source, offset).await {
+            // Kafka allows a commit that is out of range.
+            Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => {
+                Ok(Found::Bound(beginning(client, source)))
             }
+            found => found,
         }
-        Ok(None)
     };
     source.with_offsets(client, find).await
+}
+
+/// For one of the log's offsets. Like a fetch, it fails if that is out of range.
+pub async fn place_of(session: &Session, source: &Source, offset: u64) -> Result<Found, ReadError> {
+    if !source.is_merged() {
+        let (bookmark, gaps) = session.resume_at(source.shards[0], offset).await?;
+        return Ok(gaps.map_or(Found::Exact(bookmark), |gaps| Found::Bound(gaps.start().clone())));
+    }
+    // The offset can be inside an atomic entry, which takes one for each of its shards.
+    let mut early = 0;
+    loop {
+        match session.bookmark_at(source.sets(), offset - early).await {
+            Err(ReadError::NoSuchOffset { offset, first, end })
+                if early + 1 < source.offsets_per_entry() && first < offset && offset < end =>
+            {
+                early += 1
+            }
+            found => return found.map(if early == 0 { Found::Exact } else { Found::Bound }),
+        }
+    }
 }
 
 /// That of a consumer that has had nothing.
@@ -84,7 +122,7 @@ pub fn beginning(client: &Client, source: &Source) -> Bookmark {
 }
 
 /// Adds the records that a consumer's fetches leave out, since its group had them in another region.
-pub fn include_filtered(bookmark: &mut Bookmark, earlier: &Bookmark) {
+fn include_filtered(bookmark: &mut Bookmark, earlier: &Bookmark) {
     if !bookmark.covers(earlier) {
         for part in earlier.parts() {
             let delivered = BookmarkPart { delivered: part.place(), ..part };
@@ -171,34 +209,25 @@ async fn find_for(
     (topic, index): &PartitionName,
     offset: u64,
     earlier: Provisional,
-) -> Result<Option<Bookmark>, bool> {
+) -> Result<Found, bool> {
     let source = Source::find_at(client, topic, *index as i32, offset).await;
     let source = source.map_err(|failure| failure.kind == ResponseError::LeaderNotAvailable)?;
     match search(client, &source, offset).await {
         // An offset beside lost records has no bookmark, and an earlier one skips nothing.
-        Err(ReadError::Damaged { .. }) => Ok(Some(earlier.bookmark)),
+        Err(ReadError::Damaged { .. }) => Ok(Found::Exact(earlier.bookmark)),
         Err(error) => Err(error.is_retryable()),
-        Ok(mut found) => {
-            found
-                .iter_mut()
-                .filter(|_| earlier.is_filtered)
-                .for_each(|it| include_filtered(it, &earlier.bookmark));
-            Ok(found)
-        }
+        Ok(found) if earlier.is_filtered => Ok(found.including(&earlier.bookmark)),
+        Ok(found) => Ok(found),
     }
 }
 
 /// What the bookmark of an offset makes of a partition's last commit, which may be of a later offset by now.
-fn improved(
-    (version, last): (Version, Commit),
-    offset: u64,
-    found: Option<Bookmark>,
-) -> Option<(Version, Commit)> {
+fn improved((version, last): (Version, Commit), offset: u64, found: Found) -> Option<(Version, Commit)> {
     let (earlier, is_same_numbering) = (last.provisional()?, offset.abs_diff(last.offset) < OFFSET_STEP / 2);
     let bookmark = match found {
-        found if offset == last.offset => found.map(|it| it.to_bytes()),
+        found if offset == last.offset => found.encoded(),
         // Other shards are those of a deleted topic.
-        Some(bookmark)
+        Found::Exact(bookmark)
             if offset < last.offset && bookmark.shards == earlier.bookmark.shards && is_same_numbering =>
         {
             Some(Provisional { offset, bookmark, ..earlier }.encoded())

@@ -7,7 +7,7 @@ use kafka_protocol::ResponseError;
 use sennit::{Bookmark, Client};
 use sennit_wire::GROUP_PREFIX;
 
-use super::offsets::{bookmark_unless_rewound, last_commit};
+use super::resumption::{bookmark_unless_rewound, last_commit};
 use super::stored::PartitionName;
 use super::{Access, authorize, shard_of};
 use crate::broker::Caller;

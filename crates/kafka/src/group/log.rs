@@ -8,7 +8,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
 use sennit::kafka_groups::ShardReader;
 use sennit::kafka_groups::losses::Losses;
@@ -16,10 +15,10 @@ use sennit::{Bookmark, Client, Conditions, Entry, Origin, Session, Shard, Stamp}
 use sennit_wire::{GUARD_LEASE, PerOrigin, Wire};
 use tracing::warn;
 
+use super::resumption::living_topics;
 use super::roster::{Roster, RosterId};
 use super::state::State;
 use super::stored::{Commit, PartitionName, Record, SUBSCRIBED, Stored, Version};
-use crate::source::Source;
 
 const TAG: &str = "coordinator";
 const ENTRY_OVERHEAD_BYTES: usize = 32;
@@ -252,25 +251,19 @@ impl Log {
             || progress.oldest.is_some_and(is_old)
     }
 
-    /// Lets go of the commits of deleted topics. That needs no record, since they [count for nothing](super::offsets::last_commit).
+    /// Lets go of the commits of deleted topics. That needs no record, since they [count for nothing](super::resumption::last_commit).
     pub async fn drop_dead_commits(&self) {
-        let (topics, mut dead) = (self.state().committed_topics(), BTreeMap::new());
-        for (topic, versions) in topics {
-            // Each of those commits follows its topic's creation, so an unknown topic is a deleted one.
-            match Source::find(self.client(), &topic, 0).await {
-                Ok(source) if source.least_live_offset() > 0 => {
-                    dead.insert(topic, (versions, Some(source.least_live_offset())))
-                }
-                Err(it) if it.kind == ResponseError::UnknownTopicOrPartition => {
-                    dead.insert(topic, (versions, None))
-                }
-                _ => continue,
-            };
+        let (names, mut found) = (self.state().committed_topics(), BTreeMap::new());
+        for (name, versions) in names {
+            if let Ok(topics) = living_topics(self.client(), &name).await {
+                found.insert(name, (versions, topics));
+            }
         }
-        self.state().drop_commits(|topic, version, commit| {
-            let is_older = |base| commit.bookmark.is_some() && commit.offset < base;
-            dead.get(topic)
-                .is_some_and(|(versions, base)| versions.contains(version) && base.is_none_or(is_older))
+        self.state().drop_commits(|(name, index), version, commit| {
+            let is_dead = |topic| *index != SUBSCRIBED && commit.predates(topic);
+            found
+                .get(name)
+                .is_some_and(|(versions, topics)| versions.contains(version) && topics.iter().all(is_dead))
         });
     }
 

@@ -1,7 +1,7 @@
 //! When a consumer is refused its place, and how an operator lets it go on. See journal/605.
 //!
 //! **Unless an operator has said otherwise, OffsetFetch gives no answer that would repeat records which the group committed
-//! in another region, or that takes a lost commit for none.** A fetch names no group, so this is the last chance to stop
+//! in another region, or skip any, or that takes a lost commit for none.** A fetch names no group, so this is the last chance to stop
 //! the consumer. The error is the partition's, and is one on which no client resets its offset.
 
 use anyhow::Result;
@@ -13,6 +13,7 @@ use sennit::{AppendError, Client, ReadError, Shard, TopicError};
 use super::coordinators::prepare_topic;
 use super::filter::group_named_by;
 use super::log::Log;
+use super::resumption::{Flaw, Resumption};
 use super::stored::Record;
 use super::streams::is_seized;
 use super::{SHARDS, TOPIC, check_name, shard_numbered, shard_of};
@@ -20,17 +21,6 @@ use crate::failure::Failure;
 
 /// For an operator's change that coordinators keep overtaking.
 const MAX_ATTEMPTS: usize = 8;
-
-/// The records that a group has committed, and that lie beyond the offset at which it would resume.
-#[derive(Clone, Copy)]
-pub enum Repeats {
-    /// So many, since the regions order the partition differently.
-    Known(u64),
-    /// The commit has no bookmark, so nothing says which they are.
-    Unknown,
-    /// Its bookmark is [provisional](super::stored::Provisional), and the region that made it can still find the true one.
-    Pending,
-}
 
 /// What one consumer may be told.
 #[derive(Clone, Copy)]
@@ -55,27 +45,35 @@ impl<'a> Policy<'a> {
         }
     }
 
-    /// Whether it would be refused an offset that has [known](Repeats::Known) repeats.
+    /// Whether it would be refused an offset that has [known repeats](Flaw::Repeats).
     pub fn minds_repeats(self) -> bool {
         !self.accepts_repeats && !self.is_filtered
     }
 
-    pub fn refusal_of(self, repeats: Repeats) -> Option<Failure> {
+    pub fn refusal_of(self, resumption: &Resumption) -> Option<Failure> {
         let group = self.group;
-        let (what, remedy) = match repeats {
+        let (what, remedy) = match resumption.flaw? {
+            Flaw::Skips => {
+                let reason = format!(
+                    "the group {group} would skip records that lie before the partition's first offset in this region; move it \
+                     to a region that has them, or set its offsets with `kafka-consumer-groups --reset-offsets`; then restart \
+                     its consumers"
+                );
+                return Some(Failure::new(ResponseError::PolicyViolation, reason));
+            }
             _ if self.accepts_repeats => return None,
-            Repeats::Known(count) if count == 0 || self.is_filtered => return None,
-            Repeats::Known(count) => {
+            Flaw::Repeats(_) if self.is_filtered => return None,
+            Flaw::Repeats(count) => {
                 (count.to_string(), format!("set client.id=_group.{group} to leave them out"))
             }
-            Repeats::Pending => {
+            Flaw::Pending => {
                 let reason = format!(
                     "the group {group} waits for the region of its last commit to find that commit's place; to have it try \
                      again, describe the group there, or accept repeats with `sennit group move {group} --kafka --force`"
                 );
                 return Some(Failure::new(super::offsets::ASK_AGAIN, reason));
             }
-            Repeats::Unknown => {
+            Flaw::UnknownRepeats => {
                 ("its".into(), "set its offsets with `kafka-consumer-groups --reset-offsets`".into())
             }
         };

@@ -170,6 +170,10 @@ impl Client {
             }
             let mut place = wanted.clone();
             rewind_to_group(&mut place, &group, &present);
+            if let Err(error) = rewind_to_merged_offsets(session, &mut place, &wanted, &group, &present).await
+            {
+                return Err(SnapshotError::Group { name, error: error.into() });
+            }
             if place.covers(&wanted) {
                 continue;
             }
@@ -195,25 +199,68 @@ fn rewind_to_group(place: &mut Bookmark, group: &Stored, present: &BTreeMap<Stri
     for commits in commits.chunk_by(|one, other| one.0 == other.0) {
         let (mut topics, mut committed) = (Vec::<TopicId>::new(), Vec::new());
         for (name, index, commit) in commits {
-            let Some(bookmark) = commit.decode_bookmark() else {
+            let read = Vec::from_iter(topics_under(name).into_iter().filter_map(|name| present.get(name)));
+            let has_lapsed = match *index {
                 // Members that are still running go on to a new topic of the same name.
-                let is_for_earlier =
-                    present.get(*name).is_some_and(|it| commit.offset < it.incarnation().into());
-                let has_lapsed = *index == SUBSCRIBED && is_for_earlier && !group.activity.is_busy();
-                if !has_lapsed {
-                    topics.extend(
-                        topics_under(name).into_iter().filter_map(|name| Some(present.get(name)?.id())),
-                    );
+                SUBSCRIBED => {
+                    present.get(*name).is_some_and(|it| commit.offset < it.incarnation().into())
+                        && !group.activity.is_busy()
                 }
-                continue;
+                _ => read.iter().all(|topic| commit.predates(topic)),
             };
-            place.rewind_to(&bookmark);
-            topics.extend(bookmark.shards.iter().filter_map(|(first, _)| first.topic()));
-            committed.extend(bookmark.shards);
+            if has_lapsed {
+                continue;
+            }
+            topics.extend(read.iter().map(|topic| topic.id()));
+            if let Some(bookmark) = commit.decode_bookmark() {
+                place.rewind_to(&bookmark);
+                committed.extend(bookmark.shards);
+            }
         }
         let shards = difference(&union(topics.iter().map(|it| it.shard_range())), &union(committed));
         place.rewind_to(&Bookmark::new(place.cluster, BookmarkPart { shards, ..BookmarkPart::default() }));
     }
+}
+
+/// A merged topic begins after its last trimmed record. So a trim must stop at the first record in this region's order that
+/// a group has yet to get of one, though the group may have had later ones in another region.
+async fn rewind_to_merged_offsets(
+    session: &Session,
+    place: &mut Bookmark,
+    wanted: &Bookmark,
+    group: &Stored,
+    present: &BTreeMap<String, Topic>,
+) -> Result<(), ReadError> {
+    let is_wanted = |topic: &&Topic| difference(&wanted.shards, &[topic.id().shard_range()]) != wanted.shards;
+    for ((name, _), commit) in group.live_commits().filter(|((name, _), _)| name.starts_with(MERGED_PREFIX)) {
+        let topics = Vec::from_iter(topics_under(name).into_iter().filter_map(|name| present.get(name)));
+        let may_differ = session.client().region_count() > 1 && topics.iter().any(is_wanted);
+        let Some(bookmark) = commit.decode_bookmark().filter(|_| may_differ) else { continue };
+        let bookmark = widened(bookmark, &topics);
+        let find = async {
+            let offset = session.offset_of_bookmark(topics.iter().copied(), &bookmark).await?;
+            session.bookmark_at(topics.iter().copied(), offset).await
+        };
+        match find.await {
+            Ok(prefix) => place.rewind_to(&prefix),
+            Err(error) if error.is_retryable() => return Err(error),
+            // Its place is trimmed or lost, or the token may not read all of its topics.
+            Err(_) => place.rewind_to(&beginning_of(wanted, &topics)),
+        }
+    }
+    Ok(())
+}
+
+/// The bookmark of a merged topic's commit, for its present topics. The group has had nothing of one that was created since.
+pub fn widened(bookmark: Bookmark, topics: &[&Topic]) -> Bookmark {
+    let mut unread = beginning_of(&bookmark, topics);
+    unread.set_shards(difference(&unread.shards, &bookmark.shards));
+    Bookmark::join([&bookmark, &unread]).unwrap_or(bookmark)
+}
+
+fn beginning_of(of_cluster: &Bookmark, topics: &[&Topic]) -> Bookmark {
+    let shards = union(topics.iter().map(|topic| topic.id().shard_range()));
+    Bookmark::new(of_cluster.cluster, BookmarkPart { shards, ..BookmarkPart::default() })
 }
 
 struct Loaded {

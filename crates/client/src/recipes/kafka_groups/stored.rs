@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::machine::Claim;
-use crate::{Bookmark, Origin};
+use crate::{Bookmark, Origin, Topic, TopicId};
 use bytes::Bytes;
-use sennit_wire::{PerOrigin, Trailing, Wire};
+use sennit_wire::{OFFSET_STEP, PerOrigin, Trailing, Wire};
 
 use super::losses::Losses;
 use super::overruled::Overruled;
@@ -24,6 +24,8 @@ const MAX_COUNT: u64 = 1 << 62;
 const DELETED: u64 = i64::MIN as u64;
 /// It begins an encoded [`Provisional`], and no bookmark: whatever a cluster's id takes of it, no count is that long.
 const PROVISIONAL_MARK: [u8; 20] = [0xff; 20];
+/// The same for a [bound](Commit::encode_bound).
+const BOUND_MARK: [u8; 20] = [0xfe; 20];
 const BUSY: u64 = u64::MAX;
 
 #[derive(Wire)]
@@ -88,9 +90,9 @@ pub struct Commit {
     /// It holds only in the region that committed it.
     pub offset: u64,
     pub metadata: String,
-    /// The same place for any region, encoded. None if the partition had no such offset. It has `delivered` stamps only
-    /// if it [may be ahead](Self::may_be_ahead) of the offset.
-    /// It may be [provisional](Provisional).
+    /// The same place for any region, encoded. It has `delivered` stamps only if it [may be ahead](Self::may_be_ahead) of the
+    /// offset. It may be [provisional](Provisional), or only a [bound](Self::encode_bound).
+    /// None if the offset was a deleted topic's. Before format 9 it stood for a bound too.
     pub bookmark: Option<Bytes>,
 }
 
@@ -230,8 +232,31 @@ impl Commit {
         self.offset == DELETED
     }
 
+    /// For an offset that no bookmark stands for: it is out of range, before a gap, or inside an atomic entry.
+    /// The group has had all that this one covers, and may have had or passed over more.
+    pub fn encode_bound(bookmark: &Bookmark) -> Bytes {
+        [&BOUND_MARK[..], &bookmark.to_bytes()].concat().into()
+    }
+
+    pub fn has_only_a_bound(&self) -> bool {
+        self.bookmark.as_ref().is_none_or(|it| it.starts_with(&BOUND_MARK))
+    }
+
     pub fn decode_bookmark(&self) -> Option<Bookmark> {
-        self.provisional().map(|it| it.bookmark).or_else(|| Bookmark::from_bytes(self.bookmark.clone()?).ok())
+        let encoded = self.bookmark.as_ref()?;
+        let start = if self.has_only_a_bound() { BOUND_MARK.len() } else { 0 };
+        self.provisional().map(|it| it.bookmark).or_else(|| Bookmark::from_bytes(encoded.slice(start..)).ok())
+    }
+
+    /// Whether it is sure to be for a deleted topic that had this one's name. The lookup may be out of date.
+    pub fn predates(&self, topic: &Topic) -> bool {
+        let Some(bookmark) = self.decode_bookmark() else {
+            return (1..u64::from(topic.incarnation()) * OFFSET_STEP).contains(&self.offset);
+        };
+        let has = |id| bookmark.shards.iter().any(|(first, _)| first.topic() == Some(id));
+        let has_earlier =
+            |first: TopicId| (0..topic.incarnation()).any(|number| has(first.incarnation(number)));
+        !has(topic.id()) && TopicId::of(topic.name()).is_ok_and(has_earlier)
     }
 
     pub fn provisional(&self) -> Option<Provisional> {

@@ -37,7 +37,6 @@ pub(crate) fn create_topic(
     room: Room,
 ) -> Result<Response, Refusal> {
     let (first, mut definition) = new.define(ctx.setup.origin).map_err(|_| Refusal::Malformed)?;
-    definition.is_numbered_apart = true;
     let (catalogue, known) = (&builder.state.catalogue, &builder.state.catalogue.topics);
     let topic = match catalogue.latest(first) {
         None => first,
@@ -68,7 +67,7 @@ pub(crate) fn create_topic(
         }
         reached!("a head began to create a topic");
         tracing::info!(name = new.name, shards = new.shards, retain = %new.retain, "creating a topic");
-        log(ctx, builder, definition);
+        log(ctx, builder, definition.numbered_as_new());
         if is_counted {
             change(ctx, builder, CatalogueChange::CreatedBy(principal));
         }
