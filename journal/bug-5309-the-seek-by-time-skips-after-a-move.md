@@ -1,13 +1,11 @@
 # BUG-5309: the seek by time skips after a move
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of Kafka's groups followed the manual after a foreign offset, and sought a time before its last record. It never got the records that the new region had written earlier in a split.
 
-**What happens.** The manual's seek by time, after a foreign offset, skips records if two regions write the partition.
+**Cause.** The advice was wrong. A time is no place in a partition that several regions write.
 
-**How to avoid it.** Seek to before the longest lag between regions.
+**Fix.** The manual now says to commit stored offsets to a group too, and to go on from that group's offset, which rests on a bookmark. It allows a time only where one region writes the partition. No code changed.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
-
-**Test.** [`kafka_groups/the_manuals_seek_by_time_skips_after_a_move.py`](../testing/reproductions/kafka_groups/the_manuals_seek_by_time_skips_after_a_move.py), listed as `open`.
+**Test.** `kafka_groups/the_manuals_seek_by_time_skips_after_a_move.py` follows the new words, and with `time` the old ones, which still skip. `test_group_places.py` holds that such a group's offset skips nothing.

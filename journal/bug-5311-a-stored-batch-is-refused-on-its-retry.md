@@ -1,13 +1,13 @@
 # BUG-5311: a stored batch is refused on its retry
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: fixed.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** In an independent test of Kafka's groups, a stored batch's answer was lost. Its retry was refused for good, since its timestamp had aged past the topic's limit, or the topic had become compacted.
 
-**What happens.** An idempotent producer's retry of a stored batch is refused for good, by a limit on timestamps or by a change to compaction.
+**Cause.** The broker judged the records before the lane could call them a repeat. BUG-3059 had mended that only for sizes.
 
-**How to avoid it.** Take such a refusal of a retry as an unknown outcome.
+**Fix.** A numbered batch that breaks any of its topic's rules is sent to its lane as one that may only be a repeat. If it is none, the producer gets the rule's own error.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+**Cost.** Such a refusal takes a round trip to the lane, so it waits while the lane is down, and can meet a quota. Nothing new is stored.
 
-**Test.** [`kafka_groups/a_stored_batch_is_refused_for_good_on_its_retry.py`](../testing/reproductions/kafka_groups/a_stored_batch_is_refused_for_good_on_its_retry.py), listed as `open`.
+**Test.** `test_a_broker_that_has_been_idle_goes_by_new_configs_but_still_knows_a_retry`.

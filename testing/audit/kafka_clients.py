@@ -307,6 +307,9 @@ class Shop:
         self.admins[HOME].create_topics([NewTopic("clicks", 2)])["clicks"].result()
         marked = self.cluster.run("group", "repeats", "roaming", "accept", "--kafka", "--region", HOME)
         assert marked.returncode == 0, marked.stderr
+        for group in ROAMING_GROUPS:
+            marked = self.cluster.run("group", "lower-offsets", group, "accept", "--kafka", "--region", HOME)
+            assert marked.returncode == 0, marked.stderr
         self.await_backlogs()
         with ThreadPoolExecutor(80) as pool:
             try:

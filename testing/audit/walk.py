@@ -288,8 +288,8 @@ class Walk:
         if self.random.random() < 0.15 or not (groups := [it for it in self.kafka_groups if it.region == user.region or not self.is_split]):
             groups = [Place(f"{self.random.choice(['spared', 'plain'])}-{next(self.serials)}", self.some_lives(), user.region)]
             self.kafka_groups = self.kafka_groups[-3:] + groups
-            if groups[0].name.startswith("plain"):
-                done = self.cluster.run("group", "repeats", groups[0].name, "accept", "--kafka", "--region", user.region)
+            for hazard in ["lower-offsets"] + ["repeats"] * groups[0].name.startswith("plain"):
+                done = self.cluster.run("group", hazard, groups[0].name, "accept", "--kafka", "--region", user.region)
                 assert done.returncode == 0, done.stderr
         group = self.random.choice(groups)
         if group.region != user.region:

@@ -59,19 +59,29 @@ def test_init_writes_the_settings_of_topics_that_are_created_on_first_use(tmp_pa
 def test_every_broker_enforces_a_new_limit_on_batches_but_still_knows_a_retry(cluster, admin) -> None:
     # A broker remembers a topic only once it is settled (BUG-4681).
     topic, brokers = cluster.create_settled_topic(), [Connection(it) for it in cluster.brokers().values()]
-    producer = brokers[0].new_producer()
-    large = batch([bytes(600)] * 2, producer, 0)
+    large = batch([bytes(600)] * 2, brokers[0].new_producer(), 0)
     assert [broker.produce(topic, large) for broker in brokers] == [(0, 0)] * 3
     alter(admin, topic, ("max.message.bytes", AlterConfigOpType.SET, "1000"))
-    # As in Kafka, the answer does not wait for every broker to hear. This batch is out of sequence, so no broker stores it.
-    probe, deadline = batch([bytes(600)] * 2, producer, 100), time.monotonic() + 5
-    for address in cluster.brokers().values():
-        while (error := Connection(address).produce(topic, probe)[0]) != KafkaError.MSG_SIZE_TOO_LARGE:
-            assert error in (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, KafkaError.NOT_ENOUGH_REPLICAS) and time.monotonic() < deadline
     for broker in brokers:
         assert broker.produce(topic, batch([bytes(600)] * 2)) == (KafkaError.MSG_SIZE_TOO_LARGE, -1)
         assert broker.produce(topic, large) == (0, 0)
     assert brokers[0].produce(topic, batch([bytes(600)])) == (0, 2)
+
+
+def test_a_broker_that_has_been_idle_goes_by_new_configs_but_still_knows_a_retry(cluster, admin) -> None:
+    """BUG-5311 and 5312."""
+    topic, brokers = cluster.create_settled_topic(), [Connection(it) for it in cluster.brokers().values()]
+    producer = brokers[0].new_producer()
+    stored = batch([b"v"], producer, 0)
+    assert [broker.produce(topic, stored) for broker in brokers] == [(0, 0)] * 3
+    for config, value, code in (
+        ("cleanup.policy", "compact", KafkaError.INVALID_RECORD),
+        ("message.timestamp.before.max.ms", "60000", KafkaError.INVALID_TIMESTAMP),
+    ):
+        alter(admin, topic, (config, AlterConfigOpType.SET, value))
+        new = batch([b"w"], producer, 1, key=None if value == "compact" else b"")
+        for broker in brokers:
+            assert (broker.produce(topic, new), broker.produce(topic, stored)) == ((code, -1), (0, 0))
 
 
 @pytest.mark.parametrize("policy", ["compact", "compact,delete"])

@@ -169,6 +169,8 @@ def test_groups_skip_nothing_keep_their_commits_and_share_no_partition(own_clust
     for topic, count in trial.partitions.items():
         cluster.run("topic", "create", topic, "--shards", count)
     cluster.create_settled_topic()
+    for group in GROUPS:
+        cluster.run("group", "lower-offsets", group, "accept", "--kafka")
     command = [*JAVA, "Members", ",".join(TOPICS), json.dumps(list(trial.members("java")))]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as java, ThreadPoolExecutor(8) as threads:
         try:

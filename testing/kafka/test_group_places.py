@@ -184,3 +184,18 @@ def test_a_group_skips_nothing_without_an_error_whatever_is_trimmed_raised_or_re
                 assert kept - had[group] <= {it for it in there if there[it] >= answer[1]}, (step, group)
                 judged += 1
     assert judged >= 3
+
+
+def test_a_group_moves_to_lower_offsets_only_once_an_operator_accepts_that(cluster):
+    """BUG-5305. Neither a forced move nor accepted repeats say that its program compares no offsets."""
+    topic, group, far = cluster.create_settled_topic(), new_name(), cluster.bootstrap("far")
+    east = Connection(cluster.brokers()["east-1"])
+    send(far, topic, range(10))
+    commit(far, group, topic, {0: FAR + 4})
+    poll_until(lambda: committed(cluster.bootstrap(), group) == {0: 4})
+    cluster.run("group", "repeats", group, "accept", "--kafka")
+    cluster.run("group", "move", group, "--kafka", "--force")
+    for choice, answer in ("refuse", REFUSED), ("accept", (0, 4)), ("refuse", REFUSED):
+        assert (east.committed(group, topic) == REFUSED) == (cluster.run("group", "lower-offsets", group, "--kafka") == "refuse")
+        cluster.run("group", "lower-offsets", group, choice, "--kafka")
+        assert east.committed(group, topic) == answer

@@ -217,6 +217,19 @@ def test_a_filtered_members_commit_lets_no_other_consumer_repeat_records(own_clu
     assert after_a_filtered_commit(10) == (0, FAR + 20)
 
 
+def test_streams_gets_every_record_once_its_group_accepts_repeats(own_cluster):
+    """BUG-5307. A table that is loaded from its own topic would lack those that are left out."""
+    cluster, far, topic = consumed_in_a_split(own_cluster)
+    cluster.run("fault", "heal")
+    poll_until(lambda: Connection(far).committed("billing", topic)[0] == KafkaError.POLICY_VIOLATION)
+    cluster.run("group", "move", "billing", "--kafka", "--region", "far", "--force")
+    send(far, topic, [20])
+    member = Member(far, topic, "billing", **{"client.id": "_group.billing-StreamThread-1-consumer"})
+    poll_until(lambda: 20 in member.numbers, member)
+    member.close()
+    assert member.numbers == list(range(21))
+
+
 def test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped(cluster):
     """BUG-3071."""
     east, far, topic, group = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic(), new_name()
@@ -324,6 +337,7 @@ def test_only_an_operator_moves_a_group_in_a_split_and_the_old_home_stops_when_i
     assert new.numbers == list(range(10, 20))
     assert "another region has taken a Kafka group" in (cluster.folder / "east-1/node.log").read_text()
 
+    cluster.run("group", "lower-offsets", "billing", "accept", "--kafka")
     cluster.run("group", "move", "billing", "--kafka", "--region", "east")
     poll_until(lambda: old.partitions, old, new)
     assert not new.partitions

@@ -8,6 +8,8 @@ from clients import KAFKAJS, SARAMA
 from members import commit, committed, new_name, poll_until, send
 from wire import EARLIEST, FAR, LATEST, Connection, batch
 
+API_VERSIONS = 18
+
 
 @pytest.mark.parametrize("prefix", ["", "_merged."])
 def test_each_region_refuses_the_others_offsets(cluster, prefix):
@@ -61,3 +63,16 @@ def test_a_commit_of_offset_0_is_the_beginning_in_every_region(cluster):
     commit(far, group, topic, {0: 0})
     assert committed(far, group) == {0: FAR}
     assert [it.offset for it in SARAMA.consume(far, topic, 3, group=group)] == [FAR, FAR + 1, FAR + 2]
+
+
+def test_sarama_is_told_that_a_whole_partition_begins_at_0(cluster):
+    """BUG-5306. It sends no fetch from below the earliest offset, and by default goes to the end."""
+    topic, far = cluster.create_settled_topic(), cluster.bootstrap("far")
+    send(far, topic, range(3))
+    sarama = Connection(cluster.brokers("far")["far-1"])
+    sarama.call(API_VERSIONS, 3, b"\0\x07sarama\x021\0")
+    assert [sarama.list_offsets(topic, when) for when in [EARLIEST, LATEST]] == [[(0, 0)], [(0, FAR + 3)]]
+    admin = AdminClient({"bootstrap.servers": far})
+    [trim] = admin.delete_records([TopicPartition(topic, 0, FAR + 1)]).values()
+    trim.result()
+    assert sarama.list_offsets(topic, EARLIEST) == [(0, FAR + 1)]

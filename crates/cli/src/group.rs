@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use clap::{Subcommand, ValueEnum};
 use sennit::{GroupMove, GroupStatus, MemberStatus, Stamp, Start};
+use sennit_kafka::Hazard;
 use serde_json::json;
 
 use crate::read::parse_start;
@@ -54,8 +55,19 @@ pub enum Group {
     Repeats {
         /// The group need not exist yet
         name: String,
-        choice: Option<Repeats>,
+        choice: Option<Choice>,
         /// It is a group of Kafka clients. Sennit's own groups repeat nothing unless a move is forced
+        #[arg(long, required = true)]
+        kafka: bool,
+    },
+    /// Show or set whether a Kafka group may move to a region whose offsets are lower, as an earlier region's are
+    ///
+    /// Accept that only if its programs keep no offset to compare with later ones. By default its consumers get an error
+    LowerOffsets {
+        /// The group need not exist yet
+        name: String,
+        choice: Option<Choice>,
+        /// It is a group of Kafka clients. Sennit's own groups have no offsets
         #[arg(long, required = true)]
         kafka: bool,
     },
@@ -85,7 +97,7 @@ pub enum Group {
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-pub enum Repeats {
+pub enum Choice {
     Accept,
     Refuse,
 }
@@ -122,12 +134,11 @@ impl Group {
             }
             Self::Move { name, force: true, .. } => client.move_group(&name, GroupMove::HereByForce).await?,
             Self::Move { name, .. } => client.move_group(&name, GroupMove::Here).await?,
-            Self::Repeats { name, choice: Some(choice), .. } => {
-                sennit_kafka::set_accepts_repeats(&client, &name, choice == Repeats::Accept).await?
+            Self::Repeats { name, choice, .. } => {
+                show_or_set(&client, &name, Hazard::Repeats, choice).await?
             }
-            Self::Repeats { name, choice: None, .. } => {
-                let are_accepted = sennit_kafka::accepts_repeats(&client, &name).await?;
-                println!("{}", if are_accepted { "accept" } else { "refuse" })
+            Self::LowerOffsets { name, choice, .. } => {
+                show_or_set(&client, &name, Hazard::LowerOffsets, choice).await?
             }
             Self::ForgetLoss { .. } => {
                 if !sennit_kafka::forget_losses(&client).await? {
@@ -144,6 +155,20 @@ impl Group {
         }
         Ok(())
     }
+}
+
+async fn show_or_set(
+    client: &sennit::Client,
+    name: &str,
+    hazard: Hazard,
+    choice: Option<Choice>,
+) -> anyhow::Result<()> {
+    match choice {
+        Some(choice) => sennit_kafka::set_accepts(client, name, hazard, choice == Choice::Accept).await?,
+        None if sennit_kafka::accepts(client, name, hazard).await? => println!("accept"),
+        None => println!("refuse"),
+    }
+    Ok(())
 }
 
 fn print(group: &GroupStatus, json: bool) {

@@ -1,37 +1,95 @@
 //! A client remembers a topic for ever, and no node tells it of a change of configs. So a broker asks again (BUG-4681).
+//!
+//! **A batch is judged by configs that were looked up within the [lease](CONFIGS_LEASE),** unless the epoch lane is slow to
+//! answer. A topic that is in use renews that in the background, and only the first batch after a lull waits.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use sennit::{Client, Topic};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use sennit::{Client, Topic, TopicError};
 use sennit_gateway::Fingerprint;
 use sennit_wire::TopicId;
+use tokio::time::timeout_at;
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+pub const CONFIGS_LEASE: Duration = Duration::from_secs(1);
+const RENEW_AFTER: Duration = Duration::from_millis(750);
+/// How long a lookup may hold up appends, which must go on while the epoch lane is down.
+const LOOKUP_WAIT: Duration = Duration::from_millis(250);
 
-struct Interval {
+#[derive(Clone)]
+struct Lookup {
     began: Instant,
-    asked: BTreeSet<(Fingerprint, TopicId)>,
+    /// Whether it has succeeded.
+    outcome: Shared<BoxFuture<'static, bool>>,
+    /// When the last one before it that succeeded began.
+    last_success: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Lookups {
+    newest: BTreeMap<(Fingerprint, TopicId), Lookup>,
+    swept_at: Option<Instant>,
 }
 
 thread_local! {
     /// Each thread has its own client for each token.
-    static INTERVAL: RefCell<Interval> = RefCell::new(Interval { began: Instant::now(), asked: BTreeSet::new() });
+    static LOOKUPS: RefCell<Lookups> = RefCell::default();
 }
 
-/// Asks at most once in an interval. It does so in the background, since no append may wait for the epoch lane.
-pub fn refresh_configs(client: &Client, token: Fingerprint, topic: &Topic) {
-    let is_due = INTERVAL.with_borrow_mut(|interval| {
-        if interval.began.elapsed() >= REFRESH_INTERVAL {
-            *interval = Interval { began: Instant::now(), asked: BTreeSet::new() };
-        }
-        interval.asked.insert((token, topic.id()))
-    });
-    if is_due {
-        let (client, topic) = (client.clone(), topic.clone());
-        tokio::spawn(async move { client.describe_topic(topic.name()).await.ok() });
+impl Lookup {
+    fn outcome(&self) -> Option<bool> {
+        self.outcome.peek().copied()
     }
+
+    fn succeeded_at(&self) -> Option<Instant> {
+        if self.outcome() == Some(true) { Some(self.began) } else { self.last_success }
+    }
+}
+
+/// For a request that arrived at this time.
+pub async fn with_present_configs(
+    client: &Client,
+    token: Fingerprint,
+    name: &str,
+    received_at: Instant,
+) -> Result<Topic, TopicError> {
+    let topic = client.topic(name).await?;
+    let lookup = renew(client, token, &topic);
+    if lookup.succeeded_at().is_some_and(|at| received_at < at + CONFIGS_LEASE) {
+        return Ok(topic);
+    }
+    timeout_at((lookup.began.min(received_at) + LOOKUP_WAIT).into(), lookup.outcome).await.ok();
+    client.topic(name).await
+}
+
+/// Asks in the background, if that is due.
+pub fn refresh_configs(client: &Client, token: Fingerprint, topic: &Topic) {
+    renew(client, token, topic);
+}
+
+/// Returns the newest lookup.
+fn renew(client: &Client, token: Fingerprint, topic: &Topic) -> Lookup {
+    let (key, now) = ((token, topic.id()), Instant::now());
+    let is_within = |it: &Lookup, age| it.outcome().is_none() || now - it.began < age;
+    LOOKUPS.with_borrow_mut(|Lookups { newest, swept_at }| {
+        if swept_at.is_none_or(|at| now - at >= CONFIGS_LEASE) {
+            newest.retain(|_, it| is_within(it, CONFIGS_LEASE));
+            *swept_at = Some(now);
+        }
+        if let Some(lookup) = newest.get(&key).filter(|it| is_within(it, RENEW_AFTER)) {
+            return lookup.clone();
+        }
+        let (client, topic) = (client.clone(), topic.clone());
+        let outcome = async move { client.describe_topic(topic.name()).await.is_ok() }.boxed().shared();
+        tokio::spawn(outcome.clone());
+        let lookup =
+            Lookup { began: now, outcome, last_success: newest.get(&key).and_then(Lookup::succeeded_at) };
+        newest.insert(key, lookup.clone());
+        lookup
+    })
 }
 
 /// For a reader, which keeps the topics that it was opened with. It refreshes them, and says whether earlier lookups found the same configs.

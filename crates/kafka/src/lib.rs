@@ -86,7 +86,9 @@ use tokio::task::spawn_local;
 use self::broker::Broker;
 pub use self::broker::Options;
 use self::connection::{Connection, Thread};
-pub use self::group::{accepts_repeats, forget_losses, move_group, set_accepts_repeats};
+pub use sennit::kafka_groups::stored::Hazard;
+
+pub use self::group::{accepts, forget_losses, move_group, set_accepts};
 
 pub const THREAD_NAME: &str = "kafka";
 

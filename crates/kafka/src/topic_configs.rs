@@ -259,6 +259,17 @@ impl BatchRules {
         }
     }
 
+    /// They store a batch as these do, but refuse none.
+    pub fn lifted(&self) -> Self {
+        Self {
+            max_bytes: usize::MAX,
+            needs_keys: false,
+            max_early_ms: u64::MAX,
+            max_late_ms: u64::MAX,
+            ..*self
+        }
+    }
+
     /// A negative timestamp stands for none.
     pub fn admits_timestamp(&self, ms: i64, now_ms: i64) -> bool {
         ms < 0 || ms.abs_diff(now_ms) <= if ms < now_ms { self.max_early_ms } else { self.max_late_ms }

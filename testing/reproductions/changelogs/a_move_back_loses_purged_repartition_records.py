@@ -75,6 +75,7 @@ def test():
     cluster.fault("heal")
     cluster.must("status", "--wait", 60)
     time.sleep(2)
+    cluster.must("group", "lower-offsets", "sums", "accept", "--kafka")
     cluster.must("group", "move", "sums", "--kafka", "--region", "east")
     back = Program(*java, east.bootstrap, folder())
     pay(east, [10])

@@ -97,6 +97,8 @@ def test():
         for producer in producers:
             producer.flush(60)
 
+    for name in groups:
+        cluster.must("group", "lower-offsets", name, "accept", "--kafka")
     sender = threading.Thread(target=produce, daemon=True)
     sender.start()
     while time.monotonic() < deadline:

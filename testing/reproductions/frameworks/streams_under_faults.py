@@ -91,6 +91,7 @@ def test():
         for producer in producers:
             producer.flush(60)
 
+    cluster.must("group", "lower-offsets", "app", "accept", "--kafka")
     sender, faults = threading.Thread(target=produce, daemon=True), collections.Counter()
     sender.start()
     kinds = [it for it in ("nodes", "outage", "moves", "instances") if it in sys.argv]

@@ -22,7 +22,8 @@ def test():
         cluster.must("trim", "--topic", "orders", "--before", "bookmark", "--region", "far")
     got = far.work("billing", "orders", 5, seconds=5, auto_offset_reset="error")
     # Otherwise the group would be refused in east, and nothing would be judged.
-    cluster.must("group", "repeats", "billing", "accept", "--kafka")
+    for hazard in "repeats", "lower-offsets":
+        cluster.must("group", hazard, "billing", "accept", "--kafka")
     cluster.must("group", "move", "billing", "--kafka", "--region", "east")
     print("its commit in far:", far.committed("billing"), "and in east:", east.committed("billing"))
     got += east.work("billing", "orders", 200, seconds=5, auto_offset_reset="error")

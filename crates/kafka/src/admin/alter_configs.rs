@@ -14,6 +14,7 @@ use sennit_wire::{MAX_CONFIGS_BYTES, TopicChange, validate_configs};
 
 use super::{Repeats, TOPIC_RESOURCE};
 use crate::broker::Caller;
+use crate::config_refresh::CONFIGS_LEASE;
 use crate::failure::Failure;
 use crate::topic_configs::{self, Kind, Region};
 
@@ -90,6 +91,10 @@ async fn alter_all(
                 .with_error_code(failure.as_ref().map_or(0, Failure::code))
                 .with_error_message(failure.and_then(|failure| failure.message())),
         );
+    }
+    // Until then a broker may judge batches by the old configs.
+    if !request.validate_only && responses.iter().any(|it| it.error_code == 0) {
+        tokio::time::sleep(CONFIGS_LEASE).await;
     }
     responses
 }

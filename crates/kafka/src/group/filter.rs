@@ -7,6 +7,7 @@ use kafka_protocol::ResponseError;
 use sennit::{Bookmark, Client};
 use sennit_wire::GROUP_PREFIX;
 
+use super::policy::Policy;
 use super::resumption::{bookmark_unless_rewound, last_commit};
 use super::stored::PartitionName;
 use super::{Access, authorize, shard_of};
@@ -24,19 +25,26 @@ pub fn group_named_by(client_id: &str) -> Option<&str> {
     }
 }
 
+pub fn is_streams_consumer(client_id: &str) -> bool {
+    client_id.contains("-StreamThread-")
+}
+
 /// What a fetch from this offset leaves out. A consumer that has gone back before the group's commit gets everything.
 pub async fn consumed_by(
     caller: &Caller,
     client: &Client,
-    group: &str,
+    client_id: &str,
     partition: &PartitionName,
     offset: u64,
 ) -> Result<Option<Bookmark>, Failure> {
+    let Some(group) = group_named_by(client_id) else { return Ok(None) };
     let forbidden = |error| Failure::new(ResponseError::TopicAuthorizationFailed, error);
     let unavailable = |error| Failure::new(ResponseError::NotLeaderOrFollower, error);
     authorize(caller, group, Access::Read).map_err(forbidden)?;
     let log = caller.broker.groups.visit(shard_of(group)).await.map_err(unavailable)?;
-    let Some(log) = log else { return Ok(None) };
+    let Some(log) = log.filter(|log| Policy::of(log, group, Some(client_id)).is_filtered) else {
+        return Ok(None);
+    };
     let last = last_commit(client, &log, group, partition).await.map_err(unavailable)?;
     bookmark_unless_rewound(client, partition, last, offset).await.map_err(unavailable)
 }

@@ -1,7 +1,8 @@
 //! When a consumer is refused its place, and how an operator lets it go on. See journal/605.
 //!
 //! **Unless an operator has said otherwise, OffsetFetch gives no answer that would repeat records which the group committed
-//! in another region, or skip any, or that takes a lost commit for none.** A fetch names no group, so this is the last chance to stop
+//! in another region, or skip any, or fall to a lower numbering, or that takes a lost commit for none.**
+//! A fetch names no group, so this is the last chance to stop
 //! the consumer. The error is the partition's, and is one on which no client resets its offset.
 
 use anyhow::Result;
@@ -11,10 +12,10 @@ use sennit::kafka_groups::CONSOLE_PREFIX;
 use sennit::{AppendError, Client, ReadError, Shard, TopicError};
 
 use super::coordinators::prepare_topic;
-use super::filter::group_named_by;
+use super::filter::{group_named_by, is_streams_consumer};
 use super::log::Log;
 use super::resumption::{Flaw, Resumption};
-use super::stored::Record;
+use super::stored::{Hazard, Record};
 use super::streams::is_seized;
 use super::{SHARDS, TOPIC, check_name, shard_numbered, shard_of};
 use crate::failure::Failure;
@@ -27,8 +28,9 @@ const MAX_ATTEMPTS: usize = 8;
 pub struct Policy<'a> {
     group: &'a str,
     /// Its fetches leave out what the group has committed.
-    is_filtered: bool,
+    pub is_filtered: bool,
     accepts_repeats: bool,
+    accepts_lower_offsets: bool,
     may_have_lost_commits: bool,
 }
 
@@ -37,10 +39,16 @@ impl<'a> Policy<'a> {
         let (here, state) = (log.client().origin(), log.state());
         let stored = state.group(group);
         let was_forced = stored.is_some_and(|it| it.claim.lets_work(here) && is_seized(it.claim.term));
+        let accepts_repeats = was_forced || state.accepts(group, Hazard::Repeats);
+        let client_id = client_id.unwrap_or_default();
         Self {
             group,
-            is_filtered: client_id.and_then(group_named_by) == Some(group),
-            accepts_repeats: was_forced || state.accepts_repeats(group),
+            // Streams may load a table from its own topic, and only as far as the commit. The table would lack what the
+            // filter leaves out, so its admin client is refused that commit, until the group accepts repeats (BUG-5307).
+            is_filtered: group_named_by(client_id) == Some(group)
+                && !(accepts_repeats && is_streams_consumer(client_id)),
+            accepts_repeats,
+            accepts_lower_offsets: state.accepts(group, Hazard::LowerOffsets),
             may_have_lost_commits: state.losses().may_affect(stored) && !group.starts_with(CONSOLE_PREFIX),
         }
     }
@@ -52,6 +60,14 @@ impl<'a> Policy<'a> {
 
     pub fn refusal_of(self, resumption: &Resumption) -> Option<Failure> {
         let group = self.group;
+        if resumption.is_in_lower_numbering && !self.accepts_lower_offsets {
+            let reason = format!(
+                "the group {group} has lower offsets in this region, so a program that compares offsets would skip records or \
+                 lose its state; see docs/KAFKA_GROUPS.md, accept that with `sennit group lower-offsets {group} accept --kafka`, \
+                 and restart its consumers"
+            );
+            return Some(Failure::new(ResponseError::PolicyViolation, reason));
+        }
         let (what, remedy) = match resumption.flaw? {
             Flaw::Skips => {
                 let reason = format!(
@@ -99,23 +115,22 @@ impl<'a> Policy<'a> {
     }
 }
 
-/// Says whether a Kafka group may get committed records again when it moves. The mark belongs to the name, so it can
+/// Says whether a Kafka group may meet a hazard when it moves. The mark belongs to the name, so it can
 /// precede the group, and outlasts its deletion. The token must grant reading and appending to `_kafka.groups`.
-pub async fn set_accepts_repeats(client: &Client, name: &str, are_accepted: bool) -> Result<()> {
+pub async fn set_accepts(client: &Client, name: &str, hazard: Hazard, are_accepted: bool) -> Result<()> {
     check_name(name)?;
     prepare_topic(client).await?;
-    let mark =
-        |log: &Log| Some(Record::Repeats { name: name.into(), version: log.next_version(0), are_accepted });
+    let mark = |log: &Log| Some(hazard.record(name.into(), log.next_version(0), are_accepted));
     amend(client, shard_of(name), mark).await.map(drop)
 }
 
-/// What [`set_accepts_repeats`] last said, as far as this region has heard.
-pub async fn accepts_repeats(client: &Client, name: &str) -> Result<bool> {
+/// What [`set_accepts`] last said, as far as this region has heard.
+pub async fn accepts(client: &Client, name: &str, hazard: Hazard) -> Result<bool> {
     match client.topic(TOPIC).await {
         Err(TopicError::Unknown(_)) => return Ok(false),
         found => found?,
     };
-    Ok(Log::visit(client, shard_of(name)).await?.state().accepts_repeats(name))
+    Ok(Log::visit(client, shard_of(name)).await?.state().accepts(name, hazard))
 }
 
 /// Lets every Kafka group follow its `auto.offset.reset` where it has no commit, though the losses so far may have taken one.

@@ -18,6 +18,14 @@ use crate::source::Source;
 pub struct Resumption {
     pub offset: u64,
     pub flaw: Option<Flaw>,
+    /// The commit's own offset is of a higher one. Streams, Quix and many other programs take offsets never to fall.
+    pub is_in_lower_numbering: bool,
+}
+
+impl Resumption {
+    fn at(offset: u64) -> Self {
+        Self { offset, flaw: None, is_in_lower_numbering: false }
+    }
 }
 
 /// How a group that goes on from an offset would not get just what follows its commit.
@@ -88,12 +96,12 @@ pub async fn resumption(
     is_unfiltered: bool,
 ) -> Result<Resumption, ResponseError> {
     if commit.is_negative() {
-        return Ok(Resumption { offset: commit.offset, flaw: None });
+        return Ok(Resumption::at(commit.offset));
     }
     let source = Source::look_up(client, topic, *index as i32, commit.offset).await.map_err(for_groups)?;
     let own = offset_here(client, &source, version, commit);
     if let Some(offset) = own.filter(|_| !(is_unfiltered && commit.may_be_ahead())) {
-        return Ok(Resumption { offset, flaw: None });
+        return Ok(Resumption::at(offset));
     }
     source.check_settled().map_err(for_groups)?;
     let is_local = version.origin == client.origin();
@@ -106,12 +114,15 @@ pub async fn resumption(
     let bookmark = widened(bookmark, &Vec::from_iter(source.topics().iter().filter(|_| source.is_merged())));
     let find = async |offsets: &OffsetMap| {
         let (first, flaw) = first_uncovered(client, &source, &bookmark).await?;
+        let offset = offsets.for_kafka(first);
+        let is_in_lower_numbering =
+            !is_local && offset < commit.offset && offsets.in_log(commit.offset, Some(first)).is_err();
         // The group may be far beyond a doubtful bookmark, so nothing is known of what it would skip or repeat.
-        Ok(Resumption { offset: offsets.for_kafka(first), flaw: doubt.or(flaw) })
+        Ok(Resumption { offset, flaw: doubt.or(flaw), is_in_lower_numbering })
     };
     match source.with_offsets(client, find).await {
         // A fetch refuses the offset if it is of an earlier numbering, so the consumer is told.
-        Err(ReadError::Damaged { .. }) if is_local => Ok(Resumption { offset: commit.offset, flaw: None }),
+        Err(ReadError::Damaged { .. }) if is_local => Ok(Resumption::at(commit.offset)),
         Err(ReadError::Trimmed { .. }) => Err(ASK_AGAIN),
         found => found.map_err(|error| for_groups(error.into())),
     }

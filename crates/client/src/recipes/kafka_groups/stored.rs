@@ -48,6 +48,25 @@ pub enum Record {
     Repeats { name: String, version: Version, are_accepted: bool },
     #[wire(tag = 6)]
     Losses(Losses),
+    /// Like `Repeats`, for whether its offsets may fall to a lower numbering.
+    #[wire(tag = 7)]
+    LowerOffsets { name: String, version: Version, are_accepted: bool },
+}
+
+/// What a group's move may do to it only once an operator has accepted that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hazard {
+    Repeats,
+    LowerOffsets,
+}
+
+impl Hazard {
+    pub fn record(self, name: String, version: Version, are_accepted: bool) -> Record {
+        match self {
+            Self::Repeats => Record::Repeats { name, version, are_accepted },
+            Self::LowerOffsets => Record::LowerOffsets { name, version, are_accepted },
+        }
+    }
 }
 
 /// A topic's name, and the index of one of its partitions.
@@ -122,7 +141,7 @@ impl Record {
             }
             Self::Roster(_, part) => part.id.1 < MAX_COUNT,
             Self::Floor { first_term, clock } => *first_term.max(clock) < MAX_COUNT,
-            Self::Repeats { version, .. } => version.count < MAX_COUNT,
+            Self::Repeats { version, .. } | Self::LowerOffsets { version, .. } => version.count < MAX_COUNT,
             Self::Losses(losses) => losses.clock() < MAX_COUNT,
         }
     }
