@@ -8,6 +8,6 @@
 
 **Fix.** `OffsetNumbering::classify` in `wire` is the only judge, and says that an offset is so many entries in, a deleted topic's, or foreign. `OffsetFetch` gives the first offset for any commit that stands for the beginning, since sarama resets from a lower one.
 
-**Cost.** The SDK now also takes an offset up to a million below the first for the beginning, where it refused one. The rule is the same after restores and overrules, and in every region. Nothing stored changes.
+**Cost.** None. Only Kafka's clients may undershoot, since the SDK's callers can ask for the first offset. The rule is the same after restores and overrules, and in every region. Nothing stored changes.
 
 **Tests.** `test_offset_0_is_the_beginning_of_a_recreated_topic`, the property `an_offset_never_names_two_entries_and_only_a_deleted_topics_is_called_so`, and mutant 5301.

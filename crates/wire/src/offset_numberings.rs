@@ -27,7 +27,7 @@ const UNSEEN_STEPS: u64 = 64;
 /// The restores' clock began on 2026-01-01, and counts 8 million a second.
 const CLOCK_START_MS: u64 = 1_767_225_600_000;
 const OFFSETS_PER_MS: u64 = 1 << 13;
-/// A program that wants the last few entries subtracts from the end, and stops only at 0. So an offset that is at most this far
+/// A Kafka client that wants the last few records subtracts from the end, and stops only at 0. So an offset that is at most this far
 /// below a numbering stands for its beginning. It is an eighth of a second on the restores' clock.
 const MAX_UNDERSHOOT: u64 = 1 << 20;
 
@@ -101,6 +101,8 @@ pub struct OffsetNumbering {
     deleted_below: u64,
     /// An offset that is further than this beyond the end is another numbering's.
     slack: u64,
+    /// An offset that is at most this far below the first stands for it.
+    undershoot: u64,
 }
 
 /// What an offset stands for in one numbering.
@@ -168,10 +170,10 @@ impl OffsetNumberings {
         let slack = if self.restored == RestoredNumbering::default() { HOLE_WIDTH / 2 } else { 0 };
         if scope.is_apart || (scope.has_numbered_shards && self.has_shards_apart) || added > 0 {
             let first = added + incarnations + u64::from(origin.0) * REGION_SPAN;
-            OffsetNumbering { first, first_for_kafka: first, deleted_below, slack }
+            OffsetNumbering { first, first_for_kafka: first, deleted_below, slack, undershoot: 0 }
         } else {
             let first_for_kafka = incarnations + u64::from(lane.0) * HOLE_WIDTH;
-            OffsetNumbering { first: 0, first_for_kafka, deleted_below, slack }
+            OffsetNumbering { first: 0, first_for_kafka, deleted_below, slack, undershoot: 0 }
         }
     }
 
@@ -194,7 +196,7 @@ impl OffsetNumbering {
 
     /// The same numbering, as Kafka's clients have it.
     pub fn of_kafka(self) -> Self {
-        Self { first: self.first_for_kafka, ..self }
+        Self { first: self.first_for_kafka, undershoot: MAX_UNDERSHOOT, ..self }
     }
 
     /// The one judge of offsets, for the SDK and for Kafka's clients. `entries` is how many the shards have had. Without that,
@@ -203,7 +205,7 @@ impl OffsetNumbering {
         match offset.checked_sub(self.first) {
             Some(count) if entries.is_none_or(|it| count <= it + self.slack) => OffsetMeaning::After(count),
             Some(_) => OffsetMeaning::Foreign,
-            None if offset == 0 || self.first - offset <= MAX_UNDERSHOOT => OffsetMeaning::After(0),
+            None if offset == 0 || self.first - offset <= self.undershoot => OffsetMeaning::After(0),
             None if offset < self.deleted_below => OffsetMeaning::Deleted,
             None => OffsetMeaning::Foreign,
         }
@@ -339,6 +341,7 @@ mod tests {
     }
 
     fn check(seed: u64, era: &Era, now: OffsetNumbering, earlier: &[(Era, OffsetNumbering)]) {
+        let now = now.of_kafka();
         for beginning in [0, now.first.saturating_sub(10), now.first] {
             assert_eq!(now.classify(beginning, Some(ENTRIES)), OffsetMeaning::After(0), "seed {seed}");
         }
