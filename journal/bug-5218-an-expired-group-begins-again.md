@@ -1,13 +1,16 @@
-# BUG-5218: an expired group begins again
+# BUG-5218: an expired group began again in silence
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical (duplicated results). Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of the SDK stopped a worker for longer than its group's log was kept. Its start was always `oldest`, and on its restart each of 100 orders got a second invoice.
 
-**What happens.** A worker that always starts from `oldest` repeats everything once its group has expired.
+**Cause.** A start at `oldest` had two meanings: where a new group begins, and consent to join one that has lost its places. A program may give its start each time.
 
-**How to avoid it.** Start from `oldest` only the first time.
+**Fix.** Such a join fails with `Expired`, as any other does. The operator then deletes the group, or resets it if a plan is left.
+A start that is *required*, as `sennit read --group --from oldest` has it, still gets in. No worker can give that by habit, since it fails for a group that has a place.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+The fix only refuses a join whose log cannot be loaded. It adds no wait and stores nothing, so raises, trims, erasures, growth, restores, overrules, new regions and quotas are as they were for the default start.
 
-**Test.** [`sdk/a_deleted_group_bills_every_order_again.py`](../testing/reproductions/sdk/a_deleted_group_bills_every_order_again.py), listed as `open`.
+**Cost.** Such a worker now stops until an operator acts. It also meets BUG-3923, as others do.
+
+**Test.** `a_live_group_outlives_retention_and_an_idle_one_says_that_it_has_expired`, a planted bug, and `sdk/a_deleted_group_bills_every_order_again.py expired`.

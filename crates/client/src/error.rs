@@ -689,7 +689,7 @@ pub enum GroupError {
     Unheard { region: String },
     #[error(
         "the group was idle for so long that retention has dropped its place; \
-         join it from `oldest`, which may repeat entries, or delete it"
+         run a member in a region that still has it, or else delete the group, which then begins again and may repeat entries"
     )]
     Expired,
     #[error(

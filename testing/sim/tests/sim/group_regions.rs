@@ -35,6 +35,11 @@ async fn join_from(client: &Client, start: Start) -> Member {
     client.session().join_group("pay", &client.topic("orders").await.unwrap(), options).await.unwrap()
 }
 
+async fn join_though_expired(client: &Client) -> Member {
+    let options = GroupOptions { start: Start::Oldest, requires_start: true, ..Default::default() };
+    client.session().join_group("pay", &client.topic("orders").await.unwrap(), options).await.unwrap()
+}
+
 /// Whether the group says that it may have done this order twice.
 fn is_named(status: &GroupStatus, order: Stamp) -> bool {
     status.repeated.iter().flat_map(|it| &it.entries).any(|range| {

@@ -101,16 +101,16 @@ impl Shop {
     }
 
     fn hire_from(&mut self, region: Origin, start: Start) -> Worker {
+        self.hire_with(region, GroupOptions { start, ..Default::default() })
+    }
+
+    fn hire_with(&mut self, region: Origin, options: GroupOptions) -> Worker {
         let (client, state) = (self.world.new_client(region), Rc::<RefCell<WorkerState>>::default());
         let (orders, log, shared, mut member) = (self.orders.clone(), self.log.clone(), state.clone(), None);
         let waker = self.world.run_program(client, move |client, now, waker| {
             let (session, options) = (
                 client.session(),
-                GroupOptions {
-                    start: start.clone(),
-                    order: Some(sennit::GroupOrder::PerKey),
-                    ..Default::default()
-                },
+                GroupOptions { order: Some(sennit::GroupOrder::PerKey), ..options.clone() },
             );
             let member = member.get_or_insert_with(|| {
                 MemberCore::new(
@@ -407,7 +407,12 @@ fn retention_spares_a_live_group_and_an_idle_one_is_told_that_its_place_is_gone(
     let late = shop.hire(EAST);
     shop.world.run_for(ms(1000));
     assert_eq!(late.errors(), [GroupError::Expired]);
-    let willing = shop.hire_from(EAST, Start::Oldest);
+    // BUG-5218.
+    let habitual = shop.hire_from(EAST, Start::Oldest);
+    shop.world.run_for(ms(1000));
+    assert_eq!((shop.committed(), habitual.errors()), (10, vec![GroupError::Expired]));
+    let willing = shop
+        .hire_with(EAST, GroupOptions { start: Start::Oldest, requires_start: true, ..Default::default() });
     shop.world.run_for(ms(1000));
     assert_eq!((shop.committed(), willing.errors()), (15, vec![]));
 }

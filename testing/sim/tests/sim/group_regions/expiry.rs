@@ -171,7 +171,7 @@ fn a_join_from_the_oldest_where_a_group_has_expired_moves_no_other_regions_place
         shop.world.kill_client(first.id);
         shop.trade(2);
         shop.wait(LONGER_THAN_RETENTION);
-        let mut member = shop.run(EAST, async |client| join_from(&client, Start::Oldest).await);
+        let mut member = shop.run(EAST, async |client| join_though_expired(&client).await);
         shop.world.spawn(&shop.clerks[0], async move {
             if stays {
                 let next = member.next().await;

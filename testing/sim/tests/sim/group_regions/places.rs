@@ -364,7 +364,7 @@ fn the_start_of_a_proposal_that_was_never_settled_counts() {
     [winner, rival].iter().for_each(|worker| shop.world.kill_client(worker.id));
     shop.order(WEST);
     shop.wait(25);
-    shop.run(WEST, async |client| join_from(&client, Start::Oldest).await.leave().await);
+    shop.run(WEST, async |client| join_though_expired(&client).await.leave().await);
     shop.wait(2);
     assert_eq!(shop.describe(EAST).lag_entries, 1);
 }
