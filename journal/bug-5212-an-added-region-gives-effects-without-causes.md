@@ -1,13 +1,26 @@
-# BUG-5212: an added region gives effects without causes
+# BUG-5212: an added region gave effects without their causes
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical (an effect without its cause). Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of growth had two regions take turns on a shard, let one's entries expire, and added a third. A reader from `oldest` failed there, as promised.
+A group from `oldest` got one side of the talk, with no error. So did a program that stored the failed reader's bookmark, and went on from it.
 
-**What happens.** In an added region, a group or consumer from `oldest`, or a failed reader's bookmark, gets effects whose causes are missing.
+**Cause.** The check for holes lives in the reader that began at `oldest`. Groups read `oldest` as `remains`, and a bookmark lay beyond the trims from which the check is worked out.
 
-**How to avoid it.** Start such groups in an older region.
+**Fix.** `oldest` means one thing.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+- A group that is created or reset from there reads as far as there can be a hole before it stores its start, and fails as a reader does. `remains` goes on, as before.
+- The bookmark of a reader that has met a hole does not pass what is missing. A read from it fails again.
+- Before its first entry, a reader checks all that it has fetched, and not only what comes next. So one that gives a page and stops has failed first.
 
-**Test.** [`growth/a_group_in_an_added_region_gets_an_effect_without_its_cause.py`](../testing/reproductions/growth/a_group_in_an_added_region_gets_an_effect_without_its_cause.py), listed as `open`.
+| With | What happens |
+|---|---|
+| Retention or a trim in an old region | They leave a prefix, so there is no hole, and nothing more is read |
+| A new or restored region | `oldest` fails until its own retention has passed the holes |
+| Raises, erasures, growth, overrules, quotas | As for a reader from `oldest` |
+
+**Cost.** A group in such a region must say `remains`. Where a trim came before the region did, creating a group reads its topics up to that trim once.
+
+**What is left,** from reading. A reader that stops before it has fetched a hole's page, and goes on from its bookmark, is not checked. That takes a hole which is not in the first page of its lane and origin.
+
+**Test.** `a_group_from_the_oldest_entry_of_a_new_region_fails_as_a_reader_does_and_so_does_that_readers_bookmark`, a planted bug, and `growth/a_group_in_an_added_region_gets_an_effect_without_its_cause.py`.

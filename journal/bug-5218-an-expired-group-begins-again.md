@@ -13,4 +13,4 @@ The fix only refuses a join whose log cannot be loaded. It adds no wait and stor
 
 **Cost.** Such a worker now stops until an operator acts. It also meets BUG-3923, as others do.
 
-**Test.** `a_live_group_outlives_retention_and_an_idle_one_says_that_it_has_expired`, a planted bug, and `sdk/a_deleted_group_bills_every_order_again.py expired`.
+**Test.** `retention_spares_a_live_group_and_an_idle_one_is_told_that_its_place_is_gone`, a planted bug, and `sdk/a_deleted_group_bills_every_order_again.py expired`.

@@ -386,7 +386,7 @@ pub enum ReadError {
          or start from `oldest` to take what is left"
     )]
     Trimmed { region: String },
-    /// Only a read from [`Start::Oldest`](crate::Start::Oldest) fails so.
+    /// Only a read or a group from [`Start::Oldest`](crate::Start::Oldest) fails so.
     #[error(
         "some of the oldest entries here may come before ones from {region} that are missing, since those were \
          dropped before this region was added or restored; start from `remains` to take all that is left, or from \

@@ -14,6 +14,8 @@ pub struct LazyReader {
     session: SessionState,
     shards: Vec<ShardSet>,
     start: Start,
+    /// That start as a bookmark, while it looks for holes beyond it.
+    found_start: Option<Box<Bookmark>>,
     until: Until,
     stage: ReaderStage,
     watch: DeletionWatch,
@@ -31,7 +33,8 @@ impl LazyReader {
             session: session.clone(),
             watch: DeletionWatch::new(&shards),
             shards,
-            start: start.for_group(),
+            start,
+            found_start: None,
             until,
             stage: ReaderStage::New,
         }
@@ -81,16 +84,23 @@ impl LazyReader {
         self.poll_output(client, now, waker)?.map(ReaderCore::take_entry)
     }
 
-    /// Turns its start into a bookmark. That of `Oldest` is known only once the reader has some output.
+    /// Turns its start into a bookmark. That of `Oldest` is known only once the reader has some output. A bookmark
+    /// carries no check for holes, so it first reads as far as there can be one.
     pub fn poll_start(
         &mut self,
         client: &mut ClientCore,
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<Bookmark, ReadError>> {
-        let reader = ready!(self.poll_output(client, now, waker))?;
-        let start = reader.bookmark();
-        Poll::Ready(reader.take_entry().transpose().map(|_| start))
+        loop {
+            let reader = ready!(self.poll_output(client, now, waker))?;
+            let place = Box::new(reader.bookmark());
+            let is_clear = reader.take_entry().transpose()?.is_none() || !reader.may_meet_holes();
+            let start = self.found_start.get_or_insert(place);
+            if is_clear {
+                return Poll::Ready(Ok(*start.clone()));
+            }
+        }
     }
 
     pub fn has_output(&self, now: Time) -> bool {

@@ -661,7 +661,7 @@ impl GroupLog {
                 (LoadStage::Salvaging { covered }, Ok(None)) => {
                     let is_deleted = self.life.is_deleted() && self.state.is_none();
                     let start = match covered {
-                        _ if is_deleted => Start::Oldest,
+                        _ if is_deleted => Start::Remains,
                         Some(covered) => Start::Bookmark(start_at(covered, &self.feed)),
                         None => Start::Beginning,
                     };
@@ -671,7 +671,7 @@ impl GroupLog {
                     if self.tolerance >= Tolerance::Expiry =>
                 {
                     self.has_expired = true;
-                    self.replay(client, Start::Oldest);
+                    self.replay(client, Start::Remains);
                     self.stage = LoadStage::PassingExpired
                 }
                 // A later plan has all that the lost records said. If there is none, the replay meets them again.
@@ -691,7 +691,7 @@ impl GroupLog {
                 }
                 // The record that gave the place is in the region's history, so the place is forged.
                 (LoadStage::Replaying, Err(ReadError::Bookmark(error))) if !error.is_retryable() => {
-                    self.replay(client, Start::Oldest)
+                    self.replay(client, Start::Remains)
                 }
                 (_, Err(ReadError::Trimmed { .. })) => return Poll::Ready(Err(GroupError::Expired)),
                 (_, Err(error)) => return Poll::Ready(Err(error.into())),
@@ -826,19 +826,19 @@ impl GroupLog {
     }
 
     fn search(&mut self, client: &mut ClientCore, wanted: Option<u64>) {
-        self.read(client, wanted.map_or(Start::Oldest, Start::Last));
+        self.read(client, wanted.map_or(Start::Remains, Start::Last));
         self.stage = LoadStage::Searching { wanted, read: 0, found: None };
     }
 
     /// The last plan may be from a region that had heard nothing for long, and the others may cover what it does not.
     fn salvage(&mut self, client: &mut ClientCore) {
         self.enter(self.life.generation.min(GENERATIONS_AT_1970));
-        self.read(client, Start::Oldest);
+        self.read(client, Start::Remains);
         (self.stage, self.has_used_life) = (LoadStage::Salvaging { covered: None }, true);
     }
 
     fn probe(&mut self, client: &mut ClientCore, as_of: Box<Bookmark>) {
-        self.read(client, Start::Oldest);
+        self.read(client, Start::Remains);
         (self.stage, self.resumed_at) = (LoadStage::Probing(as_of), Vec::new());
     }
 

@@ -124,6 +124,11 @@ impl Buffer {
         }
     }
 
+    /// Those that are decoded, in no order.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.plain.iter().chain(&self.atomics)
+    }
+
     /// The epochs that its plain entries have, ascending.
     pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
         let epoch_at = |place| self.plain.get(place).map(|entry: &Entry| entry.stamp.epoch());

@@ -24,6 +24,8 @@ pub struct Holes {
     followed: BTreeMap<Origin, (Stamp, Origin)>,
     /// How far each shard was trimmed before its entries could be copied here. Nothing says what those had seen.
     missed: BTreeMap<Shard, PerOrigin<Stamp>>,
+    /// The reader has come to one.
+    pub is_met: bool,
 }
 
 impl Holes {
@@ -65,6 +67,12 @@ impl Holes {
 
     pub fn is_empty(&self) -> bool {
         self.followed.is_empty() && self.missed.is_empty()
+    }
+
+    /// No missing entry can have followed one of this origin's that is beyond this.
+    pub fn last_of(&self, origin: Origin) -> Option<Stamp> {
+        let cutoffs = self.missed.values().flat_map(PerOrigin::iter).filter(|(other, _)| *other != origin);
+        cutoffs.map(|(_, cutoff)| cutoff).chain(self.followed.get(&origin).map(|(seen, _)| *seen)).max()
     }
 
     /// The origin of a missing entry that may have followed this one. What a region missed followed none of its own.

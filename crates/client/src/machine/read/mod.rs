@@ -109,6 +109,11 @@ impl ReaderCore {
         self.pass.is_start_unknown()
     }
 
+    /// Whether it began with the oldest entries, and may yet fail with [`ReadError::Holes`].
+    pub fn may_meet_holes(&self) -> bool {
+        self.pass.may_meet_holes()
+    }
+
     /// Whether it holds more than so many bytes of entries.
     pub fn holds_more_than(&self, bytes: usize) -> bool {
         let Pass { merge, ready, lead, .. } = &self.pass;

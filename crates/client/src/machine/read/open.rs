@@ -63,11 +63,6 @@ impl Start {
     pub fn is_oldest(&self) -> bool {
         matches!(self, Self::Oldest | Self::Remains)
     }
-
-    /// A group that starts from the oldest entries has chosen to go on without those that are missing.
-    pub(crate) fn for_group(self) -> Self {
-        if self.is_oldest() { Self::Remains } else { self }
-    }
 }
 
 /// `beginning`, `oldest`, `remains`, `end`, a bookmark, a stamp, a date, a time in RFC 3339, or an age such as `10m ago`.

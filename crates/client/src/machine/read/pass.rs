@@ -147,6 +147,7 @@ impl Pass {
 
     /// Keeps what the pass that it replaces had learned of holes.
     pub fn after(self, old: &mut Self) -> Self {
+        old.holes.iter_mut().for_each(|holes| holes.is_met = false);
         Self { holes: old.holes.take(), ..self }
     }
 
@@ -164,11 +165,31 @@ impl Pass {
         if self.ready.is_empty() {
             self.raises.move_past(&mut bookmark);
         }
+        // Beyond what is missing, a read from here would not know of the hole.
+        if self.has_met_hole() {
+            (bookmark.began, bookmark.ahead) = Default::default();
+        }
         bookmark.simplified()
     }
 
     pub fn is_start_unknown(&self) -> bool {
-        self.is_seeking && (!self.merge.has_all_answers() || self.find_cutoffs.is_some())
+        self.is_seeking
+            && (!self.merge.has_all_answers() || self.find_cutoffs.is_some() || self.has_met_hole())
+    }
+
+    fn has_met_hole(&self) -> bool {
+        self.holes.as_ref().is_some_and(|holes| holes.is_met)
+    }
+
+    pub fn may_meet_holes(&self) -> bool {
+        let Some(holes) = &self.holes else { return false };
+        let is_before_last = |cursor: &Cursor| {
+            let next = cursor.buffer.front().unwrap_or(cursor.watermark);
+            holes
+                .last_of(cursor.stream.origin)
+                .is_some_and(|last| next <= last || !cursor.buffer.is_decoded())
+        };
+        holes.is_met || self.merge.local.iter().chain(&self.merge.remote).any(is_before_last)
     }
 
     pub fn resume(&mut self, until: Until) {
@@ -249,6 +270,7 @@ impl Pass {
             // A reader that has yet to give an entry gives none.
             self.ready.truncate(if self.is_seeking { 0 } else { place });
             (self.lead, self.stop) = (None, Some(Stop::Hole(origin)));
+            self.holes.iter_mut().for_each(|holes| holes.is_met = true);
             return;
         }
         self.is_merged = self.ready.len() < BATCH_ENTRIES && self.stop.is_none() && self.is_follower();
@@ -272,11 +294,15 @@ impl Pass {
     }
 
     /// The first ready entry, from this one on, that a missing entry may have followed, and the origin of that.
+    ///
+    /// Before its first entry, it also looks at those that it has only fetched. Its caller may stop, and go on from a bookmark.
     fn find_hole(&self, from: usize) -> Option<(usize, Origin)> {
         let holes = self.holes.as_ref().filter(|it| !it.is_empty())?;
         let here = self.merge.local[0].stream.origin;
-        let mut entries = self.ready.iter().enumerate().skip(from);
-        entries.find_map(|(place, it)| Some((place, holes.after(it, here)?)))
+        let entries = self.ready.iter().enumerate().skip(from);
+        let cursors = self.merge.local.iter().chain(&self.merge.remote).filter(|_| self.is_seeking);
+        let fetched = cursors.flat_map(|cursor| cursor.buffer.entries()).map(|entry| (0, entry));
+        entries.chain(fetched).find_map(|(place, it)| Some((place, holes.after(it, here)?)))
     }
 
     /// Makes the entries that were held back ready, once the reader is far enough ahead of retention or has ended.

@@ -41,11 +41,13 @@ impl Client {
     pub async fn reset_group(&self, name: &str, to: Start) -> Result<(), GroupError> {
         let mut loaded = self.load_group(name, Tolerance::Expiry).await?;
         let before = loaded.state(name)?.clone();
-        let mut reader =
-            self.session().read(&self.topics_of(&before).await?, to.for_group(), Until::End).await?;
+        let mut reader = self.session().read(&self.topics_of(&before).await?, to, Until::End).await?;
         poll_fn(|context| reader.poll_output(context)).await;
         let start = reader.bookmark();
-        reader.next().await.transpose().map_err(GroupError::Read)?;
+        // A bookmark carries no check for holes.
+        while reader.next().await.transpose().map_err(GroupError::Read)?.is_some() && reader.may_meet_holes()
+        {
+        }
         for _ in 0..MAX_ATTEMPTS {
             loaded.read_to_new_mark().await?;
             let state = loaded.state(name)?;
