@@ -12,3 +12,4 @@ So was a writer whose atomic appends another lane had decided.
 **Cost.** Such a name gets that error for its later atomic appends too, until it is taken over.
 
 **Tests.** `named_writers_must_be_opened_again_and_are_not_told_of_lost_numbers_as_committed`, and `an_atomic_append_that_outlives_an_overrule_is_not_denied`, which had expected the wrong yes.
+The script `restores/was_committed_affirms_lost_numbers_after_an_overrule.py` stopped before its verdict once an overrule left gaps for lost atomic entries. It now reads past them.

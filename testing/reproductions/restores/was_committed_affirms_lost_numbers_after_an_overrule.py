@@ -4,9 +4,26 @@ A named writer appends 1 to 10 to shard 0, and then 11 to 20, which the lane los
 appends 21, and restarts. Other names make atomic appends, which another lane may decide, and only restart.
 `was_committed` must give the truth or an error. With `--control` one disk keeps everything.
 """
+import re
+
 import sennit
 from loss_rig import LosingLane, attempt
 from script import main, say
+
+
+def numbers_on(client, shard):
+    """Reads past the gaps that stand for lost atomic entries, from the stamp that each one's error gives."""
+    numbers, start = [], "beginning"
+    while start:
+        try:
+            for entry in client.session().read(shard, start=start):
+                numbers.append(int(entry.data))
+            break
+        except sennit.ReadError as error:
+            assert "an overrule lost" in str(error), error
+            start = next(iter(re.findall(r"the stamp ([\d.]*\d)", str(error))), None)
+    assert set(range(1, 11)) <= set(numbers), f"shard {shard} lacks entries from before the loss: {numbers}"
+    return numbers
 
 
 def case(folder):
@@ -22,7 +39,7 @@ def case(folder):
     attempt("the running writer's next append", lambda: writers["single"].append(21, 0, "21"))
     client, faults = rig.cluster.connect(), []
     for name, shards in names.items():
-        writer, stored, wrong = client.writer(name), [int(it.data) for it in client.session().read(shards[-1])], []
+        writer, stored, wrong = client.writer(name), numbers_on(client, shards[-1]), []
         say("shard", shards[-1], "has", sorted(set(stored)))
         for number in range(1, 21):
             try:

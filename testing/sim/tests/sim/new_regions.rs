@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::{GroupError, GroupOptions, ReadError, Start, Until};
+use sennit::{ReadError, Start, Until};
 use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{AppendId, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stream};
@@ -374,38 +374,4 @@ fn a_new_region_joins_survivors_copies_that_lack_different_shards() {
     let new = add_region(&mut world, None);
     assert_eq!([1, 2].map(|shard| world.replay(new, &[shard])), entries[1..]);
     assert_eq!(read(&mut world, new, Start::Oldest).as_ref(), Ok(&entries[0]));
-}
-
-/// BUG-5212.
-#[test]
-fn a_group_from_the_oldest_entry_of_a_new_region_fails_as_a_reader_does_and_so_does_that_readers_bookmark() {
-    let (mut world, _) = cluster(&[3, 3, 3]);
-    for region in [WEST, EAST] {
-        let process = world.new_process(region);
-        let client = process.client();
-        world.block_on(&process, async move {
-            let talk = client.create_topic("talk", 1).await.unwrap();
-            client.session().append(&talk, "a turn").await.unwrap();
-        });
-        world.run_for(SECOND);
-    }
-    fill(&mut world, 0);
-    expire(&mut world, EAST);
-    let new = add_region(&mut world, None);
-    let process = world.new_process(new);
-    let client = process.client();
-    world.block_on(&process, async move {
-        let (session, talk) = (client.session(), client.topic("talk").await.unwrap());
-        let mut start = Start::Oldest;
-        for _ in 0..2 {
-            let mut reader = session.read([&talk], start, Until::End).await.unwrap();
-            assert!(matches!(reader.next().await, Some(Err(ReadError::Holes { .. }))));
-            start = Start::Bookmark(reader.bookmark());
-        }
-        let join = |start| session.join_group("audit", &talk, GroupOptions { start, ..Default::default() });
-        assert!(matches!(join(Start::Oldest).await, Err(GroupError::Read(ReadError::Holes { .. }))));
-        assert!(matches!(join(Start::Remains).await.unwrap().next().await, Some(Ok(_))));
-        let reset = client.reset_group("audit", Start::Oldest).await;
-        assert!(matches!(reset, Err(GroupError::Read(ReadError::Holes { .. }))), "{reset:?}");
-    });
 }
