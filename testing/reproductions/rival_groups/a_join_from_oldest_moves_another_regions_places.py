@@ -15,9 +15,9 @@ def case(folder):
         far.session().append(orders, str(number))
     time.sleep(18)
     east.session().append(east.topic("orders"), "last")
-    with east.session().join_group("billing", east.topic("orders"), start="oldest") as member:
-        got = [it.data for it in member.batch(timeout=20)]
-        member.commit()
+    # Only the command line's start is required, and so gets into a group that has expired.
+    printed = cluster.must("read", "--topic", "orders", "--group", "billing", "--from", "oldest", "--limit", 1, "--region", "east")
+    got = [printed.split()[-1].encode()]
     time.sleep(2)
     with far.session().join_group("billing", orders, follow=False) as member:
         got += [it.data for it in member]
