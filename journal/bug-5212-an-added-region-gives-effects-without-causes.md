@@ -23,4 +23,5 @@ A group from `oldest` got one side of the talk, with no error. So did a program 
 
 **What is left,** from reading. A reader that stops before it has fetched a hole's page, and goes on from its bookmark, is not checked. That takes a hole which is not in the first page of its lane and origin.
 
-**Test.** `a_group_from_the_oldest_entry_of_a_new_region_fails_as_a_reader_does_and_so_does_that_readers_bookmark`, a planted bug, and `growth/a_group_in_an_added_region_gets_an_effect_without_its_cause.py`.
+**Test.** `so_does_a_group_from_there_and_so_does_that_readers_bookmark`, in a restored region, and a planted bug.
+`growth/a_group_in_an_added_region_gets_an_effect_without_its_cause.py` passes, but no longer guards this: since BUG-5002's fix its new region copies from the region that kept everything, and has no hole.
