@@ -7,6 +7,7 @@ from typing import Any, Generic, TypeAlias, TypeVar, final
 __all__ = [
     "Client",
     "Pending",
+    "Processing",
     "Session",
     "Writer",
     "connect",
