@@ -14,10 +14,14 @@ use sennit_wire::{Context, Stamp};
 pub struct Kept(pub Option<PathBuf>);
 
 impl Kept {
-    /// A missing file may be a first use or a typing mistake, and only the user knows which.
+    /// A missing file may be a first use or a typing mistake, and only the user knows which. A shell leaves an empty one when
+    /// the command that was to fill it fails.
     pub fn check_exists(&self, flag: &str, consequence: &str, must_exist: bool) -> anyhow::Result<()> {
-        if let Some(path) = self.0.as_ref().filter(|path| path.try_exists().is_ok_and(|exists| !exists)) {
-            anyhow::ensure!(!must_exist, "the {flag} file {} does not exist", path.display());
+        if let Some(path) = &self.0
+            && self.load::<String>()?.is_none()
+        {
+            let lack = if path.exists() { "is empty" } else { "does not exist" };
+            anyhow::ensure!(!must_exist, "the {flag} file {} {lack}", path.display());
             eprintln!("note: creating the {flag} file {}, so {consequence}", path.display());
         }
         Ok(())

@@ -223,6 +223,9 @@ async fn a_missing_context_or_bookmark_is_noted_or_refused() {
     rig.shell.run("append --shard 3 --context typo --no-create x").await.fails(1, "typo does not exist");
     rig.shell.run("read --shard 3 --bookmark typo --no-create").await.fails(1, "typo does not exist");
     assert!(!rig.shell.path("typo").exists());
+    std::fs::write(rig.shell.path("emptied"), "").unwrap();
+    rig.shell.run("read --shard 3 --bookmark emptied --no-create").await.fails(1, "emptied is empty");
+    rig.shell.run("read --shard 3 --bookmark emptied").await.fails(0, "nothing is resumed");
     rig.shell.run("append --shard 3 --context seen x").await.fails(0, "creating the --context file seen");
     let again = rig.shell.run("read --shard 3 --context seen --no-create").await;
     assert_eq!((again.stderr.as_str(), again.stdout.lines().count()), ("", 1));
