@@ -36,7 +36,6 @@ pub struct Proposal {
     pub shards: Shards,
     /// The tags and guards on those shards.
     pub tagging: Option<Tagging>,
-    pub keys: KeyTags,
 }
 
 /// Whether the keys of an atomic entry are among its tags (A9).
@@ -69,12 +68,17 @@ pub enum ToParticipant {
     /// As `Propose`, but it must not wait for a tag, since the attempt may hold tags in a higher lane.
     #[wire(tag = 5)]
     TryPropose(Proposal),
+    /// One of those two, for an entry whose keys are not [complete](KeyTags::Complete).
+    #[wire(tag = 6)]
+    ProposeKeyed { proposal: Proposal, keys: KeyTags, may_wait: bool },
 }
 
 impl ToParticipant {
     pub(crate) fn proposal(&self) -> Option<&Proposal> {
         match self {
-            Self::Propose(proposal) | Self::TryPropose(proposal) => Some(proposal),
+            Self::Propose(proposal) | Self::TryPropose(proposal) | Self::ProposeKeyed { proposal, .. } => {
+                Some(proposal)
+            }
             _ => None,
         }
     }

@@ -721,10 +721,13 @@ impl Undecided {
         let tagging = self.tagging().and_then(|tagging| tagging.in_lane(self.layout, lane));
         let may_wait = tagging.is_some() && self.locking == Locking::InOrder;
         assert!(!may_wait || self.next_to_lock() == Some(lane), "A7: lane {lane} is out of turn");
-        let proposal = Proposal { attempt, shards, tagging, keys: self.keys };
-        let step = match self.locking {
-            Locking::AtOnce => ToParticipant::TryPropose(proposal),
-            Locking::InOrder => ToParticipant::Propose(proposal),
+        let proposal = Proposal { attempt, shards, tagging };
+        let step = match (self.keys, self.locking) {
+            (KeyTags::Complete, Locking::AtOnce) => ToParticipant::TryPropose(proposal),
+            (KeyTags::Complete, Locking::InOrder) => ToParticipant::Propose(proposal),
+            (keys, locking) => {
+                ToParticipant::ProposeKeyed { proposal, keys, may_wait: locking == Locking::InOrder }
+            }
         };
         outbox.send_to_participant(lane, step);
     }

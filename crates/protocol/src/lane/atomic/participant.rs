@@ -58,10 +58,28 @@ impl Participant {
     ) {
         let answer = match step {
             ToParticipant::Propose(proposal) => {
-                return self.handle_proposal(ctx, builder, queue, coordinator, proposal, Locking::InOrder);
+                return self.handle_proposal(
+                    ctx,
+                    builder,
+                    queue,
+                    coordinator,
+                    proposal,
+                    (KeyTags::Complete, Locking::InOrder),
+                );
             }
             ToParticipant::TryPropose(proposal) => {
-                return self.handle_proposal(ctx, builder, queue, coordinator, proposal, Locking::AtOnce);
+                return self.handle_proposal(
+                    ctx,
+                    builder,
+                    queue,
+                    coordinator,
+                    proposal,
+                    (KeyTags::Complete, Locking::AtOnce),
+                );
+            }
+            ToParticipant::ProposeKeyed { proposal, keys, may_wait } => {
+                let locking = if may_wait { Locking::InOrder } else { Locking::AtOnce };
+                return self.handle_proposal(ctx, builder, queue, coordinator, proposal, (keys, locking));
             }
             // The coordinator will repeat it, and by then this lane will have asked for the epoch.
             ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > builder.clock.epoch() => return,
@@ -118,8 +136,8 @@ impl Participant {
         builder: &mut RecordBuilder,
         queue: &mut TagQueue,
         coordinator: Lane,
-        Proposal { attempt, shards, tagging, keys }: Proposal,
-        locking: Locking,
+        Proposal { attempt, shards, tagging }: Proposal,
+        (keys, locking): (KeyTags, Locking),
     ) {
         if let Some(tagging) = &tagging {
             let own_tags = tagging.tags.iter().filter(|_| keys != KeyTags::Added);

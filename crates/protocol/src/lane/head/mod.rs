@@ -354,8 +354,9 @@ impl Head {
         let Self { builder, outbox, coordinator, participant, tag_queue, pipeline, wait_queue, .. } = self;
         let is_refusable = matches!(
             step,
-            AtomicMessage::ToParticipant(ToParticipant::Propose(_) | ToParticipant::TryPropose(_))
-                | AtomicMessage::ToCoordinator(ToCoordinator::Proposed { .. })
+            AtomicMessage::ToParticipant(
+                ToParticipant::Propose(_) | ToParticipant::TryPropose(_) | ToParticipant::ProposeKeyed { .. }
+            ) | AtomicMessage::ToCoordinator(ToCoordinator::Proposed { .. })
         );
         // The full member is about to be replaced, and the coordinator will propose again.
         if is_refusable && pipeline.awaits_disk(ctx) {
@@ -363,7 +364,9 @@ impl Head {
         }
         match step {
             AtomicMessage::ToParticipant(
-                ToParticipant::Propose(proposal) | ToParticipant::TryPropose(proposal),
+                ToParticipant::Propose(proposal)
+                | ToParticipant::TryPropose(proposal)
+                | ToParticipant::ProposeKeyed { proposal, .. },
             ) if pipeline.is_disk_full(ctx) => {
                 let attempt = proposal.attempt;
                 outbox.add(from, &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }))
