@@ -437,9 +437,10 @@ impl LaneState {
             return by_writer;
         }
         let mut by_key = self.keys.lookup(claim, key.since);
-        if matches!(by_key, KeyStatus::Reused(_)) && append.placing.keys.is_some() {
-            let first = KeyClaim::before_any_raise(principal, append).expect("it has a key");
-            by_key = self.keys.lookup(&first, key.since);
+        if matches!(by_key, KeyStatus::Reused(_)) {
+            let mut older =
+                super::legacy::older_claims(principal, append).map(|it| self.keys.lookup(&it, key.since));
+            by_key = older.find(|it| matches!(it, KeyStatus::Appended(_))).unwrap_or(by_key);
         }
         if matches!(by_key, KeyStatus::Unused | KeyStatus::Expired)
             && let Some(stamp) = self.keys.used_by_other_call(principal, &append.body)

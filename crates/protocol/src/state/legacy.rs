@@ -8,9 +8,11 @@
 //!
 //! The tests in `testing/stored` open what those programs really wrote.
 
-use sennit_wire::{Decoder, Encoder, Malformed, Schema, TopicDefinition, TopicId, Trailing, Wire};
+use sennit_wire::{
+    Append, Decoder, Encoder, Malformed, Principal, Schema, TopicDefinition, TopicId, Trailing, Wire,
+};
 
-use super::{Catalogue, CatalogueEntry};
+use super::{Catalogue, CatalogueEntry, KeyClaim};
 
 /// The format that first has pages.
 pub(super) const PAGED_SINCE: u32 = 5;
@@ -92,4 +94,12 @@ pub(crate) fn unlogged_counts(catalogue: &Catalogue) -> Vec<(TopicId, TopicDefin
         (definition.key_stride != 0 && !topic.has_logged_moduli).then_some((*id, definition))
     };
     catalogue.topics.iter().filter_map(amended).collect()
+}
+
+/// The claims that release 0.7 may have stored for an append: after a raise of one of its topics, and before any. They left
+/// out its keys, so neither can match a claim that is stored now.
+pub(super) fn older_claims(principal: Principal, append: &Append) -> impl Iterator<Item = KeyClaim> {
+    let claim = KeyClaim::without_keys(principal, append);
+    let raised = claim.zip(append.placing.keys).map(|(claim, keys)| claim.with(&keys.to_le_bytes()));
+    raised.into_iter().chain(claim)
 }

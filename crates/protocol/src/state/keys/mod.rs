@@ -20,7 +20,7 @@ use bytes::Bytes;
 use ring::digest::{Context, SHA256};
 use sennit_wire::{
     Append, Body, Decoder, Encoder, Generation, Key, Lane, Malformed, Principal, Shards, Stamp, Tag, Wire,
-    checksum,
+    checksum, keys_of,
 };
 
 /// A principal may hold this many times the capacity that is still free (the dynamic thresholds of
@@ -79,15 +79,18 @@ pub(crate) struct KeyClaim {
 impl KeyClaim {
     /// None for an append without a key.
     pub fn of(principal: Principal, append: &Append) -> Option<Self> {
-        let mut claim = Self::before_any_raise(principal, append)?;
-        if let Some(keys) = append.placing.keys {
-            claim.fingerprint = Digest::of([&claim.fingerprint.0.to_le_bytes()[..], &keys.to_le_bytes()]);
-        }
-        Some(claim)
+        let claim = Self::without_keys(principal, append)?;
+        let Body::Atomic { shards, data, .. } = &append.body else { return Some(claim) };
+        let topics = ascending(shards.iter().filter_map(|shard| shard.topic()));
+        let keys = Vec::from_iter(topics.into_iter().map(|topic| ascending(keys_of(data, topic))));
+        Some(if keys.is_empty() { claim } else { claim.with(&keys.to_bytes()) })
     }
 
-    /// The claim of an attempt that came before any of its topics was raised.
-    pub fn before_any_raise(principal: Principal, append: &Append) -> Option<Self> {
+    pub(super) fn with(self, more: &[u8]) -> Self {
+        Self { fingerprint: Digest::of([&self.fingerprint.0.to_le_bytes()[..], more]), ..self }
+    }
+
+    pub(super) fn without_keys(principal: Principal, append: &Append) -> Option<Self> {
         let (key, tagging) = (append.body.key()?, append.body.tagging());
         // D5. A batch does not pass the coordinator, so its key must never be that of an atomic append under way.
         let (kind, shards, data) = match &append.body {
@@ -95,7 +98,6 @@ impl KeyClaim {
             Body::Claim(_, digest) => (CLAIM, &Shards::new(), &digest.to_bytes()),
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => (PART, &Shards::new(), batch),
         };
-        // A repeat lists the keys that it named, and its first attempt may be from a client that made no such list.
         let data = sennit_wire::without_named_keys(shards, data);
         let id = Digest::of_key(principal, key, kind);
         let placing = &append.placing;
