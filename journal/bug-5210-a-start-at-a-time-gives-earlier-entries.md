@@ -1,13 +1,22 @@
 # BUG-5210: a start at a time gives earlier entries
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **fixed**.
 
-**Kind.** Lost data and wrong answers.
+**How it showed.** An independent test of the SDKs created a group ahead of a cut-over, with that time as its start. It billed 20 orders from before the time. With a past time, it billed those that came from another region after a heal.
 
-**What happens.** A reader or group that starts at a coming time, or at a time before a heal, gets earlier entries.
+**Cause.** The search for a time begins at the present end and moves back, and the time was then forgotten.
 
-**How to avoid it.** Check each entry's time.
+**Fix.** A reader keeps its time, and passes over an origin's earlier entries until that origin has given one that is late enough. Its bookmark carries the time until every region has, and moves past what was passed over.
+A group stores only places, in many kinds of record. So its creation or reset at a time first waits for a round trip to every living region, after which no earlier entry can come. A time that is over 5 s ahead of the client's clock is refused, and a nearer one is waited for.
 
-**How it showed.** An independent test of 0.7.0 showed it on real processes. The first lines of its script give the promise and the cause, which is from reading.
+| Option | Why not |
+|---|---|
+| Refuse a reader's time too, until every region has answered | `--from '10m ago'` would fail in every split. |
+| Refuse a reader's time if it is still to come | A node's clock may be ahead of its client's, and an entry's own time must be a good start. |
 
-**Test.** [`sdk/a_start_at_a_coming_time_gives_earlier_entries.py`](../testing/reproductions/sdk/a_start_at_a_coming_time_gives_earlier_entries.py), listed as `open`.
+**With other features.** The time is by origin, so it holds for a region that is added, and through raises and growth. A trim by such a bookmark takes what was passed over, as it takes all before any start. A member of a group that exists does not wait.
+
+**Cost.** Up to 12 characters in such a bookmark, as a trailing field. In a split, or on a disk too full for a group's records, a group cannot be created at a time or reset to one. Other starts can.
+A group that is given a reader's bookmark takes only its places, and a join of bookmarks keeps the earliest time.
+
+**Test.** `time_starts`, and [`sdk/a_start_at_a_coming_time_gives_earlier_entries.py`](../testing/reproductions/sdk/a_start_at_a_coming_time_gives_earlier_entries.py).

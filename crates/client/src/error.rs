@@ -163,6 +163,10 @@ pub enum Refused {
         "the key was made by version 0.3, and does not say which token it is for; look for its entry in the log"
     )]
     KeyWithoutToken,
+    #[error(
+        "the guard's bookmark has read entries that are not known to have reached this region; try again, or see `sennit status`"
+    )]
+    NotYetHere,
     #[error(transparent)]
     BadConditions(BadConditions),
     #[error(transparent)]
@@ -227,6 +231,7 @@ impl Refused {
         matches!(
             self,
             Self::NeverSent(_)
+                | Self::NotYetHere
                 | Self::Because(
                     Refusal::DiskFull
                         | Refusal::TooManyKeys
@@ -710,6 +715,12 @@ pub enum GroupError {
     NotHome { region: String },
     #[error("the group's topics have no entry with the stamp {0}")]
     NoSuchEntry(Stamp),
+    #[error("a group cannot start at a time that is still to come; create or reset it once that has passed")]
+    FutureStart,
+    #[error(
+        "{region} has not answered, and may have entries from before that time; try again once it is in reach, or give another start"
+    )]
+    StartUnsettled { region: String },
     #[error("the group has yet to pass 1,000 skipped entries; let it run, or reset it")]
     TooManySkips,
     #[error("the group's topic {0} has been deleted; to read a new one of that name, delete the group")]
@@ -747,7 +758,7 @@ impl GroupError {
     /// Whether to go on: with the member's next entry, or else by joining or asking again.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Replaced | Self::TimedOut => true,
+            Self::Replaced | Self::TimedOut | Self::StartUnsettled { .. } => true,
             Self::Topic(error) => error.is_retryable(),
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_passing(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use sennit_wire::Shard;
+use sennit_wire::{KeyName, Shard, TopicId};
 use serde::Serialize;
 
 pub use crate::json_input::{EntryInput, OtherKey, TermsInput};
@@ -22,6 +22,9 @@ pub struct EntryJson<'a> {
     pub key: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key_base64: Option<String>,
+    /// The keys that it was appended to, besides its own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub named_keys: Vec<NamedKeyJson>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub headers: BTreeMap<&'a str, &'a str>,
     /// Every header in order, if some repeat, are null, are not UTF-8 or are not sorted by name, so that `headers` cannot show them all.
@@ -40,6 +43,27 @@ pub struct EntryJson<'a> {
     /// See [`Entry::starts_anew`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub starts_anew: bool,
+}
+
+/// The log keeps only a hash of a key of over 23 bytes, which then has neither field.
+#[derive(Debug, Serialize)]
+pub struct NamedKeyJson {
+    pub topic: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_base64: Option<String>,
+}
+
+impl NamedKeyJson {
+    fn new(client: &Client, topic: TopicId, name: KeyName) -> Self {
+        let (key, key_base64) = match name.key().map(String::from_utf8).transpose() {
+            Ok(text) => (text, None),
+            Err(error) => (None, Some(BASE64_STANDARD.encode(error.as_bytes()))),
+        };
+        let shard = client.shard_name(topic.shard(0));
+        Self { topic: shard.strip_suffix("/0").unwrap_or(&shard).into(), key, key_base64 }
+    }
 }
 
 /// A header with neither kind of value is null.
@@ -141,6 +165,10 @@ impl<'a> EntryJson<'a> {
             time: humantime::format_rfc3339_millis(entry.time()).to_string(),
             key,
             key_base64,
+            named_keys: entry
+                .other_keys()
+                .map(|(topic, name)| NamedKeyJson::new(client, topic, name))
+                .collect(),
             headers,
             raw_headers: if shows_all { Vec::new() } else { entry.raw_headers().map(spell_header).collect() },
             timestamp_ms: entry.timestamp_ms(),

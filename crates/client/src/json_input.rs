@@ -85,6 +85,7 @@ struct Fields {
     #[serde(default)]
     guards: Vec<String>,
     unless_changed: Option<String>,
+    named_keys: Option<IgnoredAny>,
     origin: Option<IgnoredAny>,
     stamp: Option<IgnoredAny>,
     shards: Option<IgnoredAny>,
@@ -117,6 +118,12 @@ impl TryFrom<Fields> for EntryInput {
     type Error = String;
 
     fn try_from(fields: Fields) -> Result<Self, String> {
+        // Long keys cannot be printed, and entries with several keys are appended in no order. See journal/bug-5214.
+        if fields.named_keys.is_some() {
+            return Err("a copy of this entry would lack its named_keys, so reads by those would miss it; \
+                        append it to each of its keys, or delete that field to copy it without them"
+                .into());
+        }
         let Fields { headers, raw_headers, timestamp_ms, is_null, .. } = fields;
         let Fields { keys, tag_keys, tags, guards, unless_changed, .. } = fields;
         let [tags, guards] = [tags, guards].map(|names| names.into_iter().map(String::into_bytes).collect());

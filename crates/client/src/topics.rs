@@ -13,8 +13,8 @@ use crate::machine::{
     HearFromRegions, MarkCatalogue, ResizeTopic, SwapSettings,
 };
 use crate::{
-    AppendError, BadConditions, BadEntry, Client, Conditions, ReadError, Refused, Topic, TopicError,
-    TrimError,
+    AppendError, BadConditions, BadEntry, Client, Conditions, ContextError, ReadError, Refused, Topic,
+    TopicError, TrimError,
 };
 
 impl Client {
@@ -486,14 +486,17 @@ impl Client {
         set
     }
 
-    /// Refuses conditions that rival counts of shards would defeat (K2). If that turns on a count which the client may
-    /// not have heard of, it looks the topic up first.
-    pub(crate) async fn check_counts(
+    /// Waits for what the conditions' bookmark has read, and refuses those that rival counts of shards would defeat (K2). If that
+    /// turns on a count which the client may not have heard of, it looks the topic up first.
+    pub(crate) async fn check_conditions(
         &self,
         conditions: &Conditions,
         shards: &[Shard],
         chooser: Chooser<'_>,
     ) -> Result<(), AppendError> {
+        if let Some(causes) = self.unfollowed_causes(conditions) {
+            Box::pin(self.session().follow(&causes)).await.map_err(|error| self.refuse_for_causes(error))?;
+        }
         for id in self.topics_in_doubt(conditions, shards, chooser) {
             // The box keeps the future of every append small.
             let lookup = Box::pin(self.shared().run(FindTopics::fresh(id)));
@@ -505,16 +508,35 @@ impl Client {
         self.check_last_counts(conditions, shards, chooser)
     }
 
-    /// Like [`Self::check_counts`], for an append that cannot wait. It is refused where that would look a topic up.
-    pub(crate) fn check_known_counts(
+    /// Like [`Self::check_conditions`], for an append that cannot wait. It is refused where that would.
+    pub(crate) fn check_known_conditions(
         &self,
         conditions: &Conditions,
         shards: &[Shard],
         chooser: Chooser<'_>,
     ) -> Result<(), AppendError> {
+        if self.unfollowed_causes(conditions).is_some() {
+            return Err(AppendError::Refused(Refused::NotYetHere));
+        }
         let doubt = self.topics_in_doubt(conditions, shards, chooser).pop();
         self.check_last_counts(conditions, shards, chooser)?;
         doubt.map_or(Ok(()), |_| Err(AppendError::Refused(Refused::BadConditions(BadConditions::Unsettled))))
+    }
+
+    fn unfollowed_causes(&self, conditions: &Conditions) -> Option<sennit_wire::Context> {
+        self.shared().state.lock().machine.unfollowed_causes(conditions)
+    }
+
+    fn refuse_for_causes(&self, error: ContextError) -> AppendError {
+        AppendError::Refused(match error {
+            ContextError::NotYetHere { .. } => Refused::NotYetHere,
+            ContextError::Unavailable => Refused::NeverSent(self.cluster().layout().epoch_lane()),
+            ContextError::Outage(outage) => Refused::Outage(outage),
+            ContextError::Refused(refusal) => Refused::Because(refusal),
+            ContextError::Forged(_) => Refused::Because(Refusal::UnknownContext),
+            ContextError::OtherCluster => Refused::BadConditions(BadConditions::OtherCluster),
+            ContextError::OtherHistory { .. } => Refused::BadConditions(BadConditions::OtherHistory),
+        })
     }
 
     /// Those whose last lookups are not enough to judge the conditions by.

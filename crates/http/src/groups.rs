@@ -450,7 +450,9 @@ impl From<GroupError> for Problem {
             | GroupError::BadName
             | GroupError::BadTopics
             | GroupError::NoSuchEntry(_)
+            | GroupError::FutureStart
             | GroupError::TooManySkips => (StatusCode::BAD_REQUEST, "bad_request"),
+            GroupError::StartUnsettled { .. } => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
             GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),

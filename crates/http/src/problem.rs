@@ -255,6 +255,9 @@ impl From<AppendError> for Problem {
             AppendError::Refused(why @ (Refused::NeverSent(_) | Refused::Outage(_))) => {
                 Self { retryable: error.is_retryable(), ..Self::unavailable(why) }
             }
+            AppendError::Refused(why @ Refused::NotYetHere) => {
+                Self { retryable: true, ..Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_yet_here", why) }
+            }
             AppendError::Refused(why) => Self::bad_request(why),
             AppendError::Unknown(Unknown::TooOld) => Self::new(StatusCode::GONE, "too_old", error),
             AppendError::Unknown(Unknown::Outage(_) | Unknown::ShutOut) => {

@@ -31,6 +31,9 @@ pub struct Bookmark {
     pub keys: KeysDigest,
     /// The keys that its reader was limited to, if any. It has passed over the other entries of their shards.
     pub filter: FilterDigest,
+    /// The time from which its reader began, in milliseconds since 1970, or zero. An origin that has delivered nothing may yet
+    /// bring earlier entries, which a reader passes over.
+    pub from_ms: u64,
     /// Its reader began with the oldest entries and had yet to find them, so a read from here looks for them again.
     /// Only the text keeps this. A snapshot or a group must have an exact place, and gets the one above.
     pub is_from_oldest: bool,
@@ -85,6 +88,7 @@ impl PartialEq for Bookmark {
             ahead,
             is_from_oldest,
             filter,
+            from_ms: _,
             keys: _,
             signed: _,
         } = self;
@@ -122,7 +126,7 @@ impl Wire for Bookmark {
         self.cluster.encode(out);
         self.shards.encode(out);
         (self.delivered, self.began).encode(out);
-        let is_filtered = !self.filter.keys().is_empty();
+        let is_filtered = !self.filter.keys().is_empty() || self.from_ms > 0;
         if self.ahead.0.is_empty() && self.keys == KeysDigest::default() && !is_filtered {
             return self.anchors.encode(out);
         }
@@ -133,6 +137,7 @@ impl Wire for Bookmark {
         }
         self.keys.encode(out);
         self.filter.encode(out);
+        Trailing(self.from_ms).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
@@ -178,6 +183,7 @@ impl Bookmark {
             ahead: Trailing::default(),
             keys: KeysDigest::default(),
             filter: FilterDigest::default(),
+            from_ms: 0,
             is_from_oldest: false,
             signed: SignedPositions::default(),
         }
@@ -196,6 +202,7 @@ impl Bookmark {
             ahead: Trailing(ahead),
             keys: Trailing::decode(input)?.0,
             filter: Trailing::decode(input)?.0,
+            from_ms: Trailing::decode(input)?.0,
             is_from_oldest: false,
             signed: SignedPositions::default(),
         };
@@ -247,8 +254,14 @@ impl Bookmark {
         let narrow =
             |part: &BookmarkPart| part.on(difference(&part.shards, &difference(&part.shards, &wanted)));
         let split = Self::from_parts(self.cluster, self.parts().iter().map(narrow))?;
-        let filter = self.filter.on(&wanted);
-        Ok(Self { filter, is_from_oldest: self.is_from_oldest, signed: self.signed.clone(), ..split })
+        let (filter, from_ms) = (self.filter.on(&wanted), self.from_ms);
+        Ok(Self {
+            filter,
+            from_ms,
+            is_from_oldest: self.is_from_oldest,
+            signed: self.signed.clone(),
+            ..split
+        })
     }
 
     /// One bookmark for all of the shards, each of which keeps its place. A reader of it gets, in the region's
@@ -271,6 +284,7 @@ impl Bookmark {
             Ok(Self {
                 keys: bookmarks.iter().map(|it| it.keys).fold(KeysDigest::default(), KeysDigest::plus),
                 filter: bookmarks.iter().flat_map(|it| it.filter.keys().iter().copied()).collect(),
+                from_ms: bookmarks.iter().map(|it| it.from_ms).min().unwrap_or_default(),
                 is_from_oldest,
                 signed,
                 ..Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))?
@@ -315,7 +329,7 @@ impl Bookmark {
         });
         if let Ok(combined) = Self::from_parts(self.cluster, shared.chain(alone)) {
             let (filter, signed) = (std::mem::take(&mut self.filter), std::mem::take(&mut self.signed));
-            *self = Self { keys: self.keys, filter, signed, ..combined };
+            *self = Self { keys: self.keys, from_ms: self.from_ms, filter, signed, ..combined };
         }
     }
 

@@ -58,6 +58,13 @@ impl KeyName {
         u64::from(checksum(key)) << 8 | u64::from(HASHED)
     }
 
+    /// The key itself, unless it is so long that only its hash is kept.
+    pub fn key(self) -> Option<Vec<u8>> {
+        let mut encoded = Vec::new();
+        self.put(&mut encoded);
+        (usize::from(encoded[0]) < NAME_BYTES).then(|| encoded.split_off(1))
+    }
+
     /// That of [the tag](Tag::hash_of) with the same name.
     pub fn tag_hash(self) -> u64 {
         let bytes = [self.0, self.1, self.2].map(u64::to_le_bytes);
@@ -130,7 +137,8 @@ pub fn with_unrecorded_keys(shards: &[Shard], payload: Bytes) -> Bytes {
     }
 }
 
-fn decode_named_keys(list: &[u8]) -> impl Iterator<Item = (TopicId, KeyName)> {
+/// `list` is [the front of a payload](split_named_keys), and not empty.
+pub fn decode_named_keys(list: &[u8]) -> impl Iterator<Item = (TopicId, KeyName)> {
     let (mut rest, mut topic) = (&list[MARK.len()..], None);
     take_varint(&mut rest).ok();
     std::iter::from_fn(move || {

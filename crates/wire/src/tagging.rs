@@ -24,6 +24,9 @@ impl Tag {
     /// A guard with this hash is stale unless its `since` is past where the lane's clock was [`GUARD_LEASE`] ago.
     pub const LEASE: u64 = u64::from_be_bytes(*b"\0\0\0lease");
 
+    /// A guard with this hash plus `n` is stale once its lane has admitted a region beyond the first `n`.
+    pub const REGIONS: u64 = u64::from_be_bytes(*b"regions\0");
+
     /// The first 64 bits of the name's SHA-256.
     pub fn hash_of(name: &[u8]) -> u64 {
         u64::from_le_bytes(digest(&SHA256, name).as_ref().as_chunks().0[0])

@@ -154,10 +154,15 @@ impl TopicWork {
         }
         let joined = Bookmark::join(pieces).expect("they share no shard");
         let start = Start::Bookmark(joined.to_string().parse().expect("a bookmark parses"));
+        let wanted = match pieces.iter().map(|it| it.from_ms).min() {
+            Some(time_ms @ 1..) => {
+                Wanted::AfterAndSince { places, time_ms, delivered: joined.context().seen }
+            }
+            _ => Wanted::After(places),
+        };
         let session = world.new_session_on(world.client_of(like));
         let id = world.read_sets(session, sets, (start, None), Until::End);
-        (world.reading_mut(id).wanted, world.reading_mut(id).bookmark) =
-            (Some(Wanted::After(places)), Some(joined));
+        (world.reading_mut(id).wanted, world.reading_mut(id).bookmark) = (Some(wanted), Some(joined));
         self.readers.push(id);
         id
     }

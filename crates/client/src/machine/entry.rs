@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes};
 use sennit_wire::{
-    AtomicHeader, KeyFilter, KeyMatch, Origin, PerOrigin, Shard, ShardChunk, Shards, Stamp, is_hidden_header,
-    split_named_keys,
+    AtomicHeader, KeyFilter, KeyMatch, KeyName, Origin, PerOrigin, Shard, ShardChunk, Shards, Stamp, TopicId,
+    decode_named_keys, is_hidden_header, split_named_keys,
 };
 
 use crate::rich_entry::Decoded;
@@ -123,12 +123,19 @@ impl Entry {
     }
 
     pub(in crate::machine) fn matches(&self, keys: &KeyFilter) -> KeyMatch {
-        let list = if let EntryDetails::Boxed(details) = &self.details {
-            details.named_keys.as_deref()
-        } else {
-            None
-        };
-        keys.judge(self.shards(), self.time_ms & UNRECORDED_KEYS == 0, list.unwrap_or_default(), self.key())
+        let list = self.list_of_keys().unwrap_or_default();
+        keys.judge(self.shards(), self.time_ms & UNRECORDED_KEYS == 0, list, self.key())
+    }
+
+    /// The keys that it was appended to, besides its own.
+    pub(crate) fn other_keys(&self) -> impl Iterator<Item = (TopicId, KeyName)> {
+        let named = self.list_of_keys().into_iter().flat_map(decode_named_keys);
+        named.filter(|(_, name)| Some(*name) != self.key().map(KeyName::of))
+    }
+
+    fn list_of_keys(&self) -> Option<&[u8]> {
+        let EntryDetails::Boxed(details) = &self.details else { return None };
+        details.named_keys.as_deref().filter(|list| !list.is_empty())
     }
 
     /// All the shards that it was appended to, ascending, whether or not they are being read.
@@ -149,8 +156,11 @@ impl Entry {
     ///
     /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
     pub fn time(&self) -> SystemTime {
-        let time_ms = self.time_ms & !(UNCOUNTED | UNRECORDED_KEYS);
-        SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.min(Self::MAX_TIME_MS))
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms().min(Self::MAX_TIME_MS))
+    }
+
+    pub(in crate::machine) fn time_ms(&self) -> u64 {
+        self.time_ms & !(UNCOUNTED | UNRECORDED_KEYS)
     }
 
     pub fn key(&self) -> Option<&[u8]> {

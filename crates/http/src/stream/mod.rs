@@ -23,7 +23,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use sennit::{Bookmark, Entry, ReadError, Reader, Start, Until};
+use sennit::{Bookmark, Entry, EpochVector, ReadError, Reader, Stamp, Start, Until};
 use sennit_gateway::Permit;
 use tokio::time::timeout;
 
@@ -89,6 +89,8 @@ struct Streamer {
     source: Source,
     /// Where the next reader begins.
     start: Start,
+    /// The end that the first reader found, until it is marked. Later readers would find a later one.
+    end: Option<(Stamp, EpochVector)>,
     extent: Extent,
     limit: usize,
     writer: Writer,
@@ -118,6 +120,7 @@ pub async fn respond(request: Request) -> Result<Response, Problem> {
         phase: Phase::Starting,
         source,
         start,
+        end: None,
         extent,
         limit,
     };
@@ -176,7 +179,16 @@ impl Streamer {
         let caller = &self.source.caller;
         let buffer = Some(Buffer::new(caller.state.stream_buffers.acquire(&caller.holder, 1).await));
         let until = if self.extent == Extent::Forever { Until::Forever } else { Until::End };
-        Ok(Open { reader: self.source.open(self.start.clone(), until).await?, buffer, is_quiet: false })
+        let mut reader = self.source.open(self.start.clone(), until).await?;
+        self.keep_end(&mut reader);
+        Ok(Open { reader, buffer, is_quiet: false })
+    }
+
+    /// A reader may find its end only as it reads.
+    fn keep_end(&mut self, reader: &mut Reader) {
+        if self.extent != Extent::Forever {
+            self.end = reader.keep_end(self.end);
+        }
     }
 
     /// None if the node is leaving.
@@ -204,6 +216,7 @@ impl Streamer {
                 progress => Poll::Ready(progress.is_ready()),
             });
             let has_output = timeout(wait, has_output).await;
+            self.keep_end(&mut current.reader);
             let caller = &self.source.caller;
             if !caller.state.host.is_valid(&caller.authorization().fingerprint) {
                 return Err(Problem::unauthenticated());

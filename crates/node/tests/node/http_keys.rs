@@ -50,6 +50,15 @@ async fn an_append_goes_to_each_of_its_keys_and_is_guarded_on_each() {
     let mut shards = Vec::from_iter(entries[0]["shards"].as_array().unwrap().iter().map(text));
     shards.sort_unstable();
     assert_eq!(shards, ["audit/6", "ledger/4", "ledger/9"]);
+    // BUG-5214.
+    let named = entries[0]["named_keys"].as_array().unwrap();
+    let others = [("ledger", "account-17"), ("audit", "123456789")];
+    assert!(
+        named.len() == 2
+            && others.iter().all(|(topic, key)| named.contains(&json!({"topic": topic, "key": key})))
+    );
+    let (status, problem) = answer(batch(&port, entries.to_string())).await;
+    assert!(status == 400 && text(&problem["message"]).contains("named_keys"), "{problem}");
 
     for keys in ["key=alice", "key=carol&key=account-17", "key=carol&key_on=audit:123456789"] {
         let (status, problem) = answer(pay(keys)).await;

@@ -152,6 +152,24 @@ async fn a_follower_that_takes_nothing_loses_its_buffer_and_later_misses_no_entr
     assert!(numbers.into_iter().eq(0..3000));
 }
 
+/// BUG-5219.
+#[tokio::test]
+async fn a_read_whose_caller_stalls_keeps_its_first_end() {
+    let (fixture, port) = ledger(1).await;
+    for first in [0, 1000, 2000] {
+        append_numbers(&port, first..first + 1000, 10_000).await;
+    }
+    let mut pages = Pages::of(port.get("/v1/read?topic=ledger")).await;
+    let mut count = pages.numbers(1).await.len();
+    eventually(async || metric(&fixture, "sennit_pool_used", "http_stream_buffers").await == 0).await;
+    append_numbers(&port, 3000..3010, 0).await;
+    while let Some(page) = pages.next().await {
+        assert!(!page.rest.contains_key(&PROBLEM), "{page:?}");
+        count += page.entries.len();
+    }
+    assert_eq!(count, 3000);
+}
+
 #[tokio::test]
 async fn more_followers_than_buffers_all_catch_up_and_then_keep_up_with_none() {
     let (fixture, port) = ledger(1).await;

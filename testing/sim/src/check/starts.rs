@@ -15,6 +15,12 @@ pub enum Wanted {
     Since {
         time_ms: u64,
     },
+    /// Both, for the bookmark of a read from a time. The time holds for the origins that have delivered nothing.
+    AfterAndSince {
+        places: BTreeMap<Shard, PerOrigin<Stamp>>,
+        time_ms: u64,
+        delivered: PerOrigin<Stamp>,
+    },
     Last(usize),
 }
 
@@ -30,9 +36,21 @@ pub fn judge(world: &World, id: ReaderId) {
         |entry: &Entry| entry.stamp.origin() == region && world.acknowledged_at(entry.id) < reading.began_at;
     // The end is after the last entry that was delivered, and after all that was acknowledged.
     let end = delivered().chain(entries.iter().filter(|entry| is_old(entry))).map(order).max();
+    let is_after = |places: &BTreeMap<Shard, PerOrigin<Stamp>>, entry: &Entry| {
+        places.get(&entry.shard).is_none_or(|it| entry.stamp > it[entry.stamp.origin()])
+    };
     let is_wanted = |entry: &Entry| match wanted {
-        Wanted::After(places) => {
-            places.get(&entry.shard).is_none_or(|it| entry.stamp > it[entry.stamp.origin()])
+        Wanted::After(places) => is_after(places, entry),
+        Wanted::AfterAndSince { places, time_ms, delivered } => {
+            let has_begun = |it: &Entry| {
+                (it.stamp.origin(), it.stamp <= entry.stamp) == (entry.stamp.origin(), true)
+                    && it.time_ms >= *time_ms
+                    && got.contains(&it.id)
+            };
+            is_after(places, entry)
+                && (delivered[entry.stamp.origin()] > Stamp::ZERO
+                    || entry.time_ms >= *time_ms
+                    || entries.iter().any(has_begun))
         }
         Wanted::Since { time_ms } => entry.time_ms >= *time_ms,
         Wanted::Last(count) => got.len() < *count || delivered().any(|first| order(first) <= order(entry)),
@@ -48,7 +66,7 @@ pub fn judge(world: &World, id: ReaderId) {
     };
     let is_due = |id: AppendId| entries.iter().any(|entry| entry.id == id && is_wanted(entry));
     let surplus = match *wanted {
-        Wanted::After(_) => delivered().find(|entry| !is_due(entry.id)),
+        Wanted::After(_) | Wanted::AfterAndSince { .. } => delivered().find(|entry| !is_due(entry.id)),
         Wanted::Since { time_ms } => {
             delivered().find(|it| it.stamp < lowest_since(time_ms, it.stamp.origin()))
         }

@@ -1,5 +1,5 @@
 //! A guard never misses an entry that its caller would count: one with its name as a key (BUG-5205), or on another shard of
-//! the topic (BUG-5204).
+//! the topic (BUG-5204). And an append is all that its request names (BUG-5206, BUG-5215).
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sennit::{
-    AppendError, BadConditions, Bookmark, Client, Conditions, NewEntry, Refusal, Refused, Session, Stamp,
-    Start, Topic, Until,
+    AppendError, AppendKey, BadConditions, Bookmark, Client, Conditions, KeyedError, NewEntry, Refusal,
+    Refused, Session, Stamp, Start, Topic, Until,
 };
 use sennit_sim::{Process, Shape, World};
 use sennit_wire::{Lane, Origin};
@@ -223,5 +223,48 @@ fn a_name_that_is_no_key_is_refused_on_several_shards_unless_its_shard_is_chosen
         session.append_if([stall.key("ann")], "sale", &seat).await.unwrap();
         let chosen = Conditions::new().tag_on(shop.key("ann"), "ann's seat");
         session.append_if([shop.key("ann")], "sale", &chosen).await.unwrap();
+    });
+}
+
+/// BUG-5206.
+#[test]
+fn a_guarded_append_waits_for_what_its_bookmark_read_in_another_region() {
+    let mut shape = Shape::plain(2);
+    shape.client.timeout = 2 * SECOND;
+    let mut world = World::healthy(shape);
+    let [east, west] = [EAST, Origin(1)].map(|region| world.new_process(region));
+    world.isolate(EAST);
+    let (deposit, read) = run(&mut world, &east, async |client| {
+        let deposit = client.session().append(0, "100").await.unwrap();
+        let mut reader = client.session().read([0], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        (deposit, reader.bookmark())
+    });
+    let conditions = Conditions::new().tag("ann").unless_changed(&read);
+    let withdraw = async move |client: Client| client.session().append_if([0], "-100", &conditions).await;
+    assert_eq!(run(&mut world, &west, withdraw.clone()), Err(AppendError::Refused(Refused::NotYetHere)));
+    world.mend_all();
+    run(&mut world, &west, async move |client| {
+        withdraw(client.clone()).await.unwrap();
+        let mut reader = client.session().read([0], Start::Beginning, Until::End).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().stamp, deposit);
+    });
+}
+
+/// BUG-5215.
+#[test]
+fn an_idempotency_key_stands_for_the_keys_that_its_entry_named() {
+    let (mut world, process, ledger) = ledger_of(1, 5);
+    run(&mut world, &process, async move |client| {
+        let (session, entry) = (client.session(), NewEntry::new("20").key("ann"));
+        let pay = async |once: &AppendKey, keys: &[&str]| {
+            session.append_keyed(once, keys.iter().map(|it| ledger.key(it)), entry.clone()).await
+        };
+        for first in [&["ann"][..], &["ann", "bob"]] {
+            let once = client.new_key();
+            let stamp = pay(&once, first).await.unwrap();
+            assert_eq!(pay(&once, &["ann", "cy"]).await, Err(KeyedError::Reused(stamp)));
+            assert_eq!(pay(&once, &Vec::from_iter(first.iter().rev().copied())).await, Ok(stamp));
+        }
     });
 }

@@ -95,6 +95,7 @@ mod status;
 mod stillness;
 mod subscriptions;
 mod surplus_copies;
+mod time_starts;
 mod timeouts;
 mod timing;
 mod topic_deletion;

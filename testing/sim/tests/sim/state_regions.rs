@@ -298,3 +298,53 @@ fn in_a_split_each_region_sells_the_seats_that_it_owns_and_no_others() {
     heal(&mut world);
     assert_eq!(sell(&mut world, EAST, Declares::Owners, "0a"), Sale::Taken);
 }
+
+/// BUG-5207.
+#[test]
+fn an_undeclared_update_that_outlasts_the_adding_of_a_region_is_refused() {
+    let mut shape = Shape::plain(2);
+    shape.client.timeout = 300 * SECOND;
+    let mut world = World::with_regions(1, shape, 1);
+    world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+    let is_held = Rc::new(Cell::new(true));
+    let (holds, east) = (is_held.clone(), world.nodes_of(EAST));
+    world.filter(move |it| match it.request() {
+        Some(Request::Append(append))
+            if append.body.tagging().is_some()
+                && holds.get()
+                && east.iter().any(|node| it.to == Party::Node(*node)) =>
+        {
+            Fate::Lose
+        }
+        _ => Fate::Deliver,
+    });
+    let process = world.new_process(EAST);
+    let late = world.spawn(&process, sale(&process, Declares::Nothing, "a"));
+    world.run_for(SECOND);
+    world.add_region();
+    let restart_east = |world: &mut World| {
+        for node in world.nodes_of(EAST) {
+            world.crash(node);
+            world.start(node);
+            world.run_for(2 * SECOND);
+        }
+    };
+    restart_east(&mut world);
+    world.run_for(10 * SECOND);
+    assert_eq!(sell_as_home(&mut world, WEST, "a"), Sale::Sold);
+    // The client sends its append again after a failover.
+    is_held.set(false);
+    restart_east(&mut world);
+    world.run_until("the late sale", |_| late.is_ready());
+    assert_eq!(late.take(), Some(Sale::Undeclared));
+}
+
+/// BUG-5207.
+#[test]
+fn owners_are_refused_outside_a_recorded_home() {
+    let mut world = start(2);
+    assert_eq!(sell_as_home(&mut world, EAST, "1a"), Sale::Sold);
+    world.run_for(SECOND);
+    let process = world.new_process(WEST);
+    assert_eq!(world.block_on(&process, sale(&process, Declares::Owners, "1b")), Sale::OtherHome);
+}

@@ -4,12 +4,13 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use sennit_wire::{
-    Anchor, Bookmark, ClusterId, Guard, KeyHashes, Origin, PlacedKey, Shard, ShardSet, SignedCommit, Stamp,
-    Tag, Tagging, Tags, TopicId, has_shard,
+    Anchor, Bookmark, ClusterId, Context, Guard, KeyHashes, Origin, PlacedKey, Shard, ShardSet, SignedCommit,
+    Stamp, Tag, Tagging, Tags, TopicId, has_shard,
 };
 
 use super::Destination;
 use crate::BadConditions;
+use crate::machine::follow::admits;
 use crate::machine::known_topics::KnownTopics;
 use crate::machine::view::View;
 use crate::machine::{ShardOrKey, Topic};
@@ -58,7 +59,8 @@ pub struct Conditions {
     guards: Vec<(Option<Shard>, TagName)>,
     guards_on_keys: Vec<(PlacedKey, TagName)>,
     bookmark: Option<Box<Bookmark>>,
-    is_leased: bool,
+    /// The hash of a guard that each guarded shard also gets, and that its lane judges by a rule of its own.
+    lane_guard: Option<u64>,
     /// Only a state machine's own entries have its tags, so it does not matter where others put their keys.
     pub(crate) allows_lax_keys: bool,
 }
@@ -131,12 +133,20 @@ impl Conditions {
     /// Has [`Self::unless_changed`] refuse a bookmark that is over [`GUARD_LEASE`](sennit_wire::GUARD_LEASE) behind its lane.
     #[doc(hidden)]
     pub fn leased(mut self) -> Self {
-        self.is_leased = true;
+        self.lane_guard = Some(Tag::LEASE);
+        self
+    }
+
+    /// Has [`Self::unless_changed`] refuse the append once the region has admitted another beyond the first so many.
+    pub(crate) fn while_regions_are(mut self, regions: u8) -> Self {
+        self.lane_guard = Some(Tag::REGIONS + u64::from(regions));
         self
     }
 
     /// Appends only if no entry of this region follows the bookmark with one of the entry's tags, or one
     /// given to [`Self::guard`]. The bookmark must have every shard that those are on, or the append is refused.
+    ///
+    /// The entry follows all that the bookmark's reader had, so it waits if that was in another region which is ahead.
     pub fn unless_changed(mut self, bookmark: &Bookmark) -> Self {
         self.bookmark = Some(Box::new(bookmark.clone()));
         self
@@ -173,6 +183,19 @@ impl Conditions {
     pub(super) fn anchors(&self, here: Origin) -> Vec<(Stamp, Anchor)> {
         let anchors = self.bookmark.iter().flat_map(|bookmark| bookmark.anchors_to_verify());
         anchors.filter_map(|(origin, place, anchor)| (origin == here).then_some((place, anchor))).collect()
+    }
+
+    /// What the bookmark's reader had, if the append might not otherwise follow it. A guard's own `since` is a floor for the
+    /// entry's stamp, so that leaves other regions' entries, and those of a joined bookmark's other shards.
+    pub(crate) fn unfollowed_causes(&self, view: &View) -> Option<Context> {
+        let bookmark = self.bookmark.as_ref().filter(|it| it.cluster == view.cluster.id)?;
+        let causes = bookmark.context();
+        let is_followed = |(origin, stamp): (Origin, Stamp)| match origin == view.origin {
+            true => bookmark.ahead.0.is_empty() || stamp <= view.after,
+            false => admits(&view.deps, stamp),
+        };
+        let follows_all = causes.seen.iter().all(is_followed);
+        (!follows_all).then_some(causes)
     }
 
     /// C10: the bookmark's signed positions in the client's region, where it has seen none as far itself.
@@ -428,9 +451,9 @@ impl Conditions {
         if !shards.iter().any(|shard| has_shard(&bookmark.shards, *shard)) {
             return Err(BadConditions::NoSharedShard);
         }
-        if self.is_leased {
-            let leased = BTreeSet::from_iter(guarded.iter().map(|tag| tag.shard));
-            guarded.extend(leased.into_iter().map(|shard| Tag { shard, hash: Tag::LEASE }));
+        if let Some(hash) = self.lane_guard {
+            let shards = BTreeSet::from_iter(guarded.iter().map(|tag| tag.shard));
+            guarded.extend(shards.into_iter().map(|shard| Tag { shard, hash }));
         }
         for tag in guarded {
             // A reader delivers an origin's entries in stamp order, so it has had all of them up to here.

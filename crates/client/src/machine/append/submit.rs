@@ -282,6 +282,11 @@ impl ClientCore {
         self.appends.budget.wait(lane, waker, &mut self.view.wakers);
     }
 
+    /// What must be [followed](crate::machine::Follow) before an append under these conditions is submitted.
+    pub fn unfollowed_causes(&self, conditions: &Conditions) -> Option<sennit_wire::Context> {
+        conditions.unfollowed_causes(&self.view)
+    }
+
     /// Whether every append that was submitted has its outcome.
     pub fn is_complete(&self) -> bool {
         self.appends.budget.is_empty()

@@ -102,10 +102,14 @@ impl Merge {
         self.admissions.end = Some((clock, deps));
     }
 
+    pub fn found_end(&self) -> Option<(Stamp, EpochVector)> {
+        self.end.zip(self.end_deps)
+    }
+
     /// Keeps what the merge that it replaces had learned of the region.
     pub fn succeed(&mut self, old: &Self) {
         (self.newest, self.end) = (old.newest, old.end);
-        if let Some((clock, deps)) = old.end.zip(old.end_deps) {
+        if let Some((clock, deps)) = old.found_end() {
             self.end_at(clock, deps, |_| clock);
         }
     }

@@ -32,7 +32,7 @@ mod trim_lease;
 
 use std::task::Poll;
 
-use sennit_wire::{Bookmark, KeyFilter, KeyMatch, ShardSet, Time};
+use sennit_wire::{Bookmark, EpochVector, KeyFilter, KeyMatch, ShardSet, Stamp, Time};
 
 pub use self::count::{CountEntries, Counted};
 pub(super) use self::cutoffs::{FindCutoffs, skip_cutoffs};
@@ -88,11 +88,13 @@ pub struct ReaderCore {
     next: Option<Box<PendingOp<OpenPass>>>,
     /// It has passed over an entry at which the order starts anew, so it does that at the next.
     starts_anew: bool,
+    /// Where each pass ends, if it is not to look for itself.
+    kept_end: Option<(Stamp, EpochVector)>,
 }
 
 impl ReaderCore {
     fn of(pass: Pass) -> Self {
-        Self { pass, next: None, starts_anew: false }
+        Self { pass, next: None, starts_anew: false, kept_end: None }
     }
 
     pub fn mailbox(&self) -> Mailbox {
@@ -132,7 +134,15 @@ impl ReaderCore {
     /// Goes on from the bookmark, whether or not it had ended. [`Until::End`] is the end as of its next poll.
     pub fn resume(&mut self, until: Until) {
         self.pass.resume(until);
-        self.next = None;
+        (self.next, self.kept_end) = (None, None);
+    }
+
+    /// Has it end where an earlier reader of this region would have, or else at the end that it has found, even if it must be
+    /// opened again. Returns that end, if there is one yet.
+    pub fn keep_end(&mut self, earlier: Option<(Stamp, EpochVector)>) -> Option<(Stamp, EpochVector)> {
+        self.kept_end = earlier.or(self.pass.merge.found_end());
+        self.pass.end_at(self.kept_end);
+        self.kept_end
     }
 
     /// Does both halves of the work and takes an entry, for a driver with no lock to care about.
@@ -219,7 +229,12 @@ impl ReaderCore {
         }
         self.pass.merge();
         // A merge pauses when it has many ready, and only this goes on with it.
-        while self.pass_other_keys() && !self.pass.has_output() {
+        loop {
+            let (has_passed_early, has_passed_keys) =
+                (self.pass.pass_early_entries(), self.pass_other_keys());
+            if !(has_passed_early || has_passed_keys) || self.pass.has_output() {
+                return;
+            }
             self.pass.merge();
         }
     }
@@ -257,7 +272,10 @@ impl ReaderCore {
             let Some(opened) = next.poll(client, now) else { return false };
             self.next = None;
             match opened {
-                Ok(next) => *pass = next.after(pass),
+                Ok(next) => {
+                    *pass = next.after(pass);
+                    pass.end_at(self.kept_end);
+                }
                 Err(error) if error.is_retryable() && pass.until == Until::Forever => continue,
                 Err(error) => (pass.ending, pass.needs_reopening) = (Some(Err(error)), false),
             }

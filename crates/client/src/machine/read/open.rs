@@ -47,8 +47,8 @@ pub enum Start {
     /// With the entry that has this stamp. The read leaves out only what came before that entry in its own
     /// region's order, so it gives the same entries in every region. The entry need not be on the shards.
     Stamp(Stamp),
-    /// With each region's first entry whose [time](crate::Entry::time) is no earlier than this. It starts no
-    /// later than [`Self::End`]. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
+    /// With each region's first entry whose [time](crate::Entry::time) is no earlier than this, even if that has yet to be
+    /// written or to arrive. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
     Time(SystemTime),
     /// With the last so many entries before [`Self::End`], or with all if there are fewer. The read fails with
     /// [`ReadError::Trimmed`] if some of them are gone.
@@ -281,6 +281,7 @@ impl OpenPass {
             (none, Start::Time(time)) => {
                 let time_ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
                 let time_ms = time_ms.try_into().unwrap_or(u64::MAX);
+                self.place.from_ms = time_ms;
                 none.insert(StartSearch::Time(Box::new(TimeSearch::new(ctx, &self.lanes, &end, time_ms))))
             }
             (none, &Start::Last(count @ 1..)) => {

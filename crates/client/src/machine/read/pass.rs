@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::task::Poll;
 
 use sennit_wire::{
-    Anchor, Bookmark, FilterDigest, KeysDigest, Lane, NodeId, Origin, Outage, Page, PerOrigin, ReadAnswer,
-    Selection, SharedCutoff, SignedCommit, SignedPositions, Splits, Stamp, Stream, Time,
+    Anchor, Bookmark, EpochVector, FilterDigest, KeysDigest, Lane, NodeId, Origin, Outage, Page, PerOrigin,
+    ReadAnswer, Selection, SharedCutoff, SignedCommit, SignedPositions, Splits, Stamp, Stream, Time,
 };
 
 use super::cursor::Cursor;
@@ -58,6 +58,8 @@ pub struct Pass {
     may_have_forked: bool,
     /// It moves only as entries are taken.
     pub bookmark: Bookmark,
+    /// For each origin that has had an entry merged since the bookmark's time, some such entry.
+    started: PerOrigin<Stamp>,
     /// It began at a joined bookmark, and has yet to merge the entry at which the order may start anew.
     is_joining: bool,
     /// It wants the oldest entries that are left and has none ready, so it may still move its start.
@@ -118,6 +120,7 @@ impl Pass {
             signed: SignedPositions::default(),
             awaited: PerOrigin::default(),
             may_have_forked: false,
+            started: bookmark.context().seen,
             is_joining: !bookmark.ahead.0.is_empty(),
             bookmark: Bookmark {
                 keys: KeysDigest::of(&scope.0),
@@ -151,6 +154,14 @@ impl Pass {
         Self { holes: old.holes.take(), ..self }
     }
 
+    /// Replaces the end that it has found, or is looking for.
+    pub fn end_at(&mut self, end: Option<(Stamp, EpochVector)>) {
+        if let Some((clock, deps)) = end.filter(|_| end != self.merge.found_end()) {
+            self.merge.end_at(clock, deps, |_| clock);
+            self.end_search = None;
+        }
+    }
+
     /// Records which history the reader's start is in. The client has seen a record at or beyond it.
     pub fn anchor_start(&mut self, view: &View) {
         let parts = self.bookmark.ahead.0.iter().map(|part| &part.began).chain([&self.bookmark.began]);
@@ -168,6 +179,9 @@ impl Pass {
         // Beyond what is missing, a read from here would not know of the hole.
         if self.has_met_hole() {
             (bookmark.began, bookmark.ahead) = Default::default();
+        }
+        if bookmark.from_ms > 0 && bookmark.delivered.iter().count() >= self.merge.origins.into() {
+            bookmark.from_ms = 0;
         }
         bookmark.simplified()
     }
@@ -293,6 +307,29 @@ impl Pass {
         }
     }
 
+    /// Drops the ready entries from before the reader's time, of origins that have had none since. They came after it was
+    /// opened, or its search would have passed them. Returns whether there were any.
+    pub fn pass_early_entries(&mut self) -> bool {
+        let Self { ready, bookmark, started, anchors, .. } = self;
+        if bookmark.from_ms == 0 {
+            return false;
+        }
+        let (merged, mut starts_anew) = (ready.len(), false);
+        ready.retain_mut(|entry| {
+            let origin = entry.origin();
+            starts_anew |= entry.starts_anew();
+            if started[origin] == Stamp::ZERO && entry.time_ms() < bookmark.from_ms {
+                (bookmark.began[origin], bookmark.anchors.0[origin]) = (entry.stamp, anchors[origin]);
+                return false;
+            }
+            started[origin] = entry.stamp;
+            entry.set_starts_anew(std::mem::take(&mut starts_anew));
+            true
+        });
+        self.is_joining |= starts_anew;
+        self.ready.len() < merged
+    }
+
     /// The first ready entry, from this one on, that a missing entry may have followed, and the origin of that.
     ///
     /// Before its first entry, it also looks at those that it has only fetched. Its caller may stop, and go on from a bookmark.
@@ -337,6 +374,10 @@ impl Pass {
         let ctx = &mut client.ctx(self.mailbox, now);
         let has_news = self.exchange_at(ctx);
         self.end_lead_if_due(ctx);
+        // Its caller has had all that there is, so whatever is trimmed from now on was missed.
+        if self.ending == Some(Ok(())) && self.ready.is_empty() && !self.is_start_unknown() {
+            (self.is_seeking, self.is_from_oldest) = (false, false);
+        }
         if self.ending.is_some() {
             client.close(self.mailbox);
         } else if self.may_have_forked {

@@ -40,8 +40,9 @@ impl Raises {
     /// have not been taken.
     pub fn move_past(&self, bookmark: &mut Bookmark) {
         for &Passed { raise: raise @ Raise { origin, .. }, anchor, last_merged } in &self.passed {
-            let has_taken_all = last_merged.is_none_or(|last| bookmark.delivered[last.origin()] >= last);
-            if has_taken_all && bookmark.began[origin].max(bookmark.delivered[origin]) < raise.boundary() {
+            let place = |origin| bookmark.began[origin].max(bookmark.delivered[origin]);
+            let has_taken_all = last_merged.is_none_or(|last| place(last.origin()) >= last);
+            if has_taken_all && place(origin) < raise.boundary() {
                 (bookmark.began[origin], bookmark.anchors.0[origin]) = (raise.boundary(), anchor);
             }
         }

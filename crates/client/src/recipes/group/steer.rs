@@ -12,6 +12,9 @@ use crate::machine::{
 };
 use crate::{Client, GroupError, MemberId, ReadError, Start, Until};
 
+/// A start may be this far ahead of the client's clock, as another machine's "now" may be.
+const MAX_WAIT_FOR_START: Duration = Duration::from_secs(5);
+
 /// An operator's plan is tried this often if members' plans keep coming first.
 const MAX_ATTEMPTS: usize = 16;
 
@@ -41,6 +44,7 @@ impl Client {
     pub async fn reset_group(&self, name: &str, to: Start) -> Result<(), GroupError> {
         let mut loaded = self.load_group(name, Tolerance::Expiry).await?;
         let before = loaded.state(name)?.clone();
+        loaded.settle_start(&to).await?;
         let mut reader = self.session().read(&self.topics_of(&before).await?, to, Until::End).await?;
         poll_fn(|context| reader.poll_output(context)).await;
         let start = reader.bookmark();
@@ -198,6 +202,24 @@ impl Client {
 }
 
 impl Loaded {
+    /// A group stores places, and no time. So a start at a time waits until this region has every entry from before it.
+    pub(super) async fn settle_start(&self, start: &Start) -> Result<(), GroupError> {
+        let (client, Start::Time(time)) = (self.session.client(), start) else { return Ok(()) };
+        match time.duration_since(client.shared().wall_clock()) {
+            Ok(ahead) if ahead > MAX_WAIT_FOR_START => return Err(GroupError::FutureStart),
+            Ok(ahead) => client.shared().run(Sleep::new(ahead)).await,
+            Err(_) => {}
+        }
+        let others = Vec::from_iter(client.origins().filter(|it| *it != client.origin()));
+        if others.is_empty() {
+            return Ok(());
+        }
+        self.hear_from(&others, Duration::ZERO).await.map_err(|error| match error {
+            GroupError::Elsewhere { region } => GroupError::StartUnsettled { region },
+            other => other,
+        })
+    }
+
     /// Waits until this region has all that those had logged when they got all that is in the log now.
     async fn hear_from(&self, regions: &[Origin], linger: Duration) -> Result<(), GroupError> {
         self.session.client().hear_from(regions, Some(self.mark().await?), linger).await

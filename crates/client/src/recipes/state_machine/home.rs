@@ -75,6 +75,15 @@ pub(super) async fn settle(client: &Client, topic: &Topic) -> Result<(), StateEr
     }
 }
 
+/// Fails if another region is the topic's home, or has claimed to be. Its updates would not allow for this one's.
+pub(super) async fn expect_none_elsewhere(client: &Client, topic: &Topic) -> Result<(), StateError> {
+    let log = match client.describe_topic(&format!("{HOME_PREFIX}{}", topic.name())).await {
+        Err(TopicError::Unknown(_) | TopicError::BeingDeleted(_)) => return Ok(()),
+        found => found.map_err(SnapshotError::from)?,
+    };
+    HomeLog { session: client.session(), log, topic: topic.id() }.standing().await.map(drop)
+}
+
 impl HomeLog {
     /// It fails if another region has won, or leads.
     async fn standing(&self) -> Result<Standing, StateError> {

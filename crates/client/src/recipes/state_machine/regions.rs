@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 
 use super::home;
 use crate::machine::HearFromRegions;
-use crate::{ApplicationError, Client, StateError, Topic};
+use crate::{ApplicationError, Client, Conditions, StateError, Topic};
 
 /// How the updates of a [`StateMachine`](super::StateMachine) stay right in a cluster of several regions. Every replica of
 /// a topic that makes updates must declare the same.
@@ -41,8 +41,8 @@ pub(super) struct RegionRule<S> {
     declared: Option<AcrossRegions<S>>,
     client: Client,
     topic: Topic,
-    /// The log records this region as the home.
-    is_home: AtomicBool,
+    /// The log records this region as the home, or else the replica declares none and has found none elsewhere.
+    is_admitted: AtomicBool,
     /// Of the first so many regions, all but this one are retired.
     alone_among: AtomicU8,
 }
@@ -50,7 +50,7 @@ pub(super) struct RegionRule<S> {
 impl<S> RegionRule<S> {
     pub fn new(declared: Option<AcrossRegions<S>>, client: &Client, topic: &Topic) -> Self {
         let (client, topic) = (client.clone(), topic.clone());
-        Self { declared, client, topic, is_home: AtomicBool::new(false), alone_among: AtomicU8::new(1) }
+        Self { declared, client, topic, is_admitted: AtomicBool::new(false), alone_among: AtomicU8::new(1) }
     }
 
     /// Waits until this region may decide. The replica must catch up after this, since it may admit other regions' updates.
@@ -62,10 +62,14 @@ impl<S> RegionRule<S> {
                 all_are_retired.map_err(|_| StateError::Undeclared)?;
                 self.alone_among.fetch_max(regions, SeqCst);
             }
-            Some(AcrossRegions::Home(region)) if !self.is_home.load(SeqCst) => {
+            Some(AcrossRegions::Home(region)) if !self.is_admitted.load(SeqCst) => {
                 self.expect_here(region)?;
                 home::settle(&self.client, &self.topic).await?;
-                self.is_home.store(true, SeqCst);
+                self.is_admitted.store(true, SeqCst);
+            }
+            Some(_) if !self.is_admitted.load(SeqCst) => {
+                home::expect_none_elsewhere(&self.client, &self.topic).await?;
+                self.is_admitted.store(true, SeqCst);
             }
             _ => {}
         }
@@ -81,6 +85,14 @@ impl<S> RegionRule<S> {
                 .iter()
                 .try_for_each(|key| self.expect_here(&owner(state, key).map_err(StateError::Application)?)),
             _ => Ok(()),
+        }
+    }
+
+    /// What an update's append begins with. A region may be added while an undeclared one is being decided or sent.
+    pub fn conditions(&self) -> Conditions {
+        match self.declared {
+            None => Conditions::new().while_regions_are(self.alone_among.load(SeqCst)),
+            Some(_) => Conditions::new(),
         }
     }
 

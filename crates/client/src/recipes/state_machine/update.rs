@@ -78,7 +78,7 @@ impl<S> StateMachine<S> {
         let entry = decided.with_header(UPDATE_HEADER, &id);
         let tag = |conditions: Conditions, key| conditions.tag_on(self.topic.key(key), key);
         // The reader's place is a watermark on every shard of the topic. The session's context is not.
-        let mut conditions = keys.iter().fold(Conditions::new(), tag).unless_changed(&self.bookmark());
+        let mut conditions = keys.iter().fold(self.rule.conditions(), tag).unless_changed(&self.bookmark());
         conditions.allows_lax_keys = true;
         self.attempts.0.lock().insert(id.clone(), None);
         UpdateAttempt { id, shards, entry, conditions, restores: self.restores, all: self.attempts.clone() }
