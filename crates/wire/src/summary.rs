@@ -100,13 +100,13 @@ impl Summary {
 
 impl Record {
     pub fn counted_elsewhere(&self) -> CountedElsewhere {
-        let (Some(summary), _) = self.split_changes() else { return Summary::by_walk(self).elsewhere };
-        // A record that is salvaged has damaged entries.
-        debug_assert!(
-            walks::uncounted(|| Summary::by_walk(self)) == summary || self.chunks().any(|it| !it.is_intact()),
-            "{self:?} does not have the entries of its {summary:?}"
-        );
-        summary.elsewhere
+        self.split_changes().0.unwrap_or_else(|| Summary::by_walk(self)).elsewhere
+    }
+
+    /// For debug builds to assert of what they write. A record that is salvaged has damaged entries, and is excused.
+    pub fn matches_its_summary(&self) -> bool {
+        let is_true = |summary| walks::uncounted(|| Summary::by_walk(self)) == summary;
+        self.split_changes().0.is_none_or(is_true) || self.chunks().any(|it| !it.is_intact())
     }
 
     /// A head of format 8 gives one to each record with entries or a decision.
