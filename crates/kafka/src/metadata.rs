@@ -1,6 +1,6 @@
 //! The region's brokers, and its topics' partitions.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use anyhow::Result;
@@ -102,21 +102,25 @@ pub async fn describe_partitions(
     caller.broker.contact.check(&client).await?;
     let from = request.cursor.unwrap_or_default();
     let mut room = request.response_partition_limit.clamp(1, MAX_PAGE_PARTITIONS) as usize;
-    let mut names = BTreeSet::from_iter(request.topics.into_iter().map(|it| it.name));
+    let mut names = BTreeMap::from_iter(request.topics.into_iter().map(|it| (it.name, None)));
     if names.is_empty() {
         let all = caller.broker.all_topics.get(&client).await?;
         listing::reserve(caller, asked, 2 * room).await?;
         // The first may have no partitions left, and the last is for the next cursor.
         let page = all.iter().filter(|topic| topic.name() >= from.topic_name.as_str()).take(room + 2);
-        names.extend(page.map(|topic| TopicName(topic.name().to_owned().into())));
+        names.extend(page.map(|it| (TopicName(it.name().to_owned().into()), Some(Listed::of(it)))));
     } else {
         listing::reserve(caller, asked, names.len() + room).await?;
     }
     let brokers = Brokers::with_replicas(caller, &client);
     let mut response = DescribeTopicPartitionsResponse::default().with_next_cursor(None);
-    for name in names.range(from.topic_name.clone()..) {
+    for (name, listed) in names.range(from.topic_name.clone()..) {
         let topic = DescribeTopicPartitionsResponseTopic::default().with_name(Some(name.clone()));
-        let listed = match find(&client, Some(name), None).await {
+        let found = match listed {
+            Some(listed) => Ok(*listed),
+            None => find(&client, Some(name), None).await,
+        };
+        let listed = match found {
             Ok(listed) => listed,
             Err(failure) => {
                 response.topics.push(topic.with_error_code(failure.code()));
