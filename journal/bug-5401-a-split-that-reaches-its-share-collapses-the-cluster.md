@@ -10,7 +10,7 @@ which counted against its own share, so it was soon full too. Every move restart
 **Fix.** A move frees nothing, so a backlog is no reason for one.
 
 1. A share counts only the region's own entries.
-2. A used-up share only refuses appends, and a full disk keeps its lanes while its backlog is draining. Lanes still leave if the median peer is far better off: it has a whole share free, or for a used-up share four times this disk's room. Moves use that up, so they limit themselves.
+2. A used-up share only refuses appends, and a full disk keeps its lanes while its backlog is draining. Lanes still leave if the median peer is far better off: it has room for this disk's backlog or for a whole share, or for a used-up share four times this disk's room. Moves use that up, so they limit themselves.
 3. Near a disk's end, copies go no faster than it is freed (BUG-5402), and none goes over 2 s past an entry that awaits admission, where retention could not free it.
 4. If compaction can free nothing, a node with a backlog refuses appends half a margin before its reserve. Those appends pin the disk, and the copies need what is left.
 
@@ -23,6 +23,9 @@ which counted against its own share, so it was soon full too. Every move restart
 `a_region_that_is_far_behind_catches_up_from_the_origins_bucket`: there a backlog pins nothing. It also began at the very mark where copies wait, so a catch-up refused local appends. An undersized disk first kept its lanes for good,
 since a share with less than one entry left is never quite used up. So a share counts as spent a segment early.
 Rule 3 first counted its 2 s from the last admission, and that could stop a copy for good: epochs leap when a region admits a busier one's, and epochs without entries are not admitted by themselves. A reading found it, after 1,242 scripts and 400 seeds had not.
+
+An independent test of the fix then filled one disk of three with another program's file, during a slow catch-up. The node kept its lanes, and every append was refused, since only a whole share on its peers would have moved them. Room for its backlog now does too.
+That test's script is `room/one_full_disk_stops_a_region_that_is_catching_up.py`.
 
 **With other features.** Trims, erasures and retention free a backlog only as before, once every region has it. A raise or growth waits for room as before. A new region's history is outside the share, by the baseline. Restores, overrules and quotas do not meet this code.
 With a region down, nothing drains, so a disk that is really full gives up its lanes after 10 s, as it did at once before.

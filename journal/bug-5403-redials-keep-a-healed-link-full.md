@@ -22,6 +22,6 @@ or a TCP connection after a call that got none. So does a link whose connection 
 **With other features.** A new link's first dial is free, so growth and new regions wait for nothing. A node that is down takes turns from its region's other links, three at most. Nothing else meets this code.
 
 **Cost.** A heal can take one round trip longer, or two behind a proxy. With three nodes a region, 150 ms apart, the first entry's median was 1.09 and 1.21 s in two runs of five splits, against 1.18 s.
-The machine was too busy to tell those apart. BUG-5407 has the rest of that second.
+The machine was too busy to tell those apart. In an independent test with nine nodes a region, on as busy a machine, 5 heals of 11 took over 1 s, against 1 of 11. That is one run of each, and needs a quiet machine. BUG-5407 has the rest of that second.
 
 **Tests.** `a_nodes_dials_to_a_region_do_not_grow_with_its_links`, those of `dial_budget.rs`, and the two scripts.
