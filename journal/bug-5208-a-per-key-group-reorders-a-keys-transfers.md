@@ -23,6 +23,6 @@ So each row of progress keeps how far work from before format 9 has come on any 
 
 **Cost.** One hash for each atomic entry and topic. A plan gains a trailing field, and a commit's header has a colon for its slash. The new rule begins beyond the furthest shard's place at the upgrade.
 
-**What is left,** from reading. If a `per-key` group is forced from a region on 0.7.0 to an upgraded one, each has worked by another rule. An atomic entry that both had passed on only some shards may then be skipped. A plain move is safe.
+**What is left,** from reading. If a `per-key` group is forced from a region on 0.7.0 to an upgraded one, each has worked by another rule. An atomic entry that both had passed on only some shards may then be skipped. A plain move of a group with one home is safe. That of one in every region was not: see BUG-5840.
 
 **Tests.** `an_atomic_entry_goes_to_the_member_that_has_its_own_key`, `an_atomic_entry_that_an_earlier_release_has_begun_to_pass_comes_once`, two planted bugs, and `thin_clients/a_per_key_group_reorders_a_keys_transfers.py`.

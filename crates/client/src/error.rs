@@ -713,6 +713,11 @@ pub enum GroupError {
     DamagedIn { region: String },
     #[error("the group works in {region}; reset it there, or move it here first")]
     NotHome { region: String },
+    #[error(
+        "{region} has yet to pass atomic entries that another region passed before the upgrade from 0.7, so a move could \
+         skip one; let its members catch up first, or add `--force` if it will have none"
+    )]
+    Unaligned { region: String },
     #[error("the group's topics have no entry with the stamp {0}")]
     NoSuchEntry(Stamp),
     #[error("a group cannot start at a time that is still to come; create or reset it once that has passed")]

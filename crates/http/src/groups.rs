@@ -461,9 +461,10 @@ impl From<GroupError> for Problem {
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
             GroupError::OtherOrder(_) => (StatusCode::CONFLICT, "other_order"),
-            GroupError::Elsewhere { .. } | GroupError::Unheard { .. } | GroupError::NotHome { .. } => {
-                (StatusCode::CONFLICT, "group_elsewhere")
-            }
+            GroupError::Elsewhere { .. }
+            | GroupError::Unheard { .. }
+            | GroupError::NotHome { .. }
+            | GroupError::Unaligned { .. } => (StatusCode::CONFLICT, "group_elsewhere"),
             GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             GroupError::Expired => (StatusCode::GONE, "expired"),
             GroupError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),

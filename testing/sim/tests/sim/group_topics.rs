@@ -240,17 +240,12 @@ fn an_atomic_entry_goes_to_the_member_that_has_its_own_key() {
     assert_eq!(taken, [vec![], vec!["pay", "close"]]);
 }
 
-/// BUG-5208. A member of an earlier release has passed the entry on one shard. It delivered it only if that was the lowest.
-#[test]
-fn an_atomic_entry_that_an_earlier_release_has_begun_to_pass_comes_once() {
-    for (passed, due) in [(0, vec![]), (1, vec!["pay"])] {
-        let mut market = Market::open(GroupOrder::PerKey, [[2, 1, 1]; 2]);
-        market.world.mend_all();
-        let (log, place) = market.run(EAST, async move |client| {
+impl Market {
+    /// Commits all of one shard.
+    fn commit_as_an_earlier_release(&mut self, region: Origin, shard: u32) {
+        let (log, place) = self.run(region, async move |client| {
             let (session, ledger) = (client.session(), client.topic(NAMES[0]).await.unwrap());
-            join_per_key(&client, &ledger).await.leave().await;
-            transfer_to_a_lower_shard(&client, &ledger).await;
-            let mut reader = session.read(ledger.shard(passed), Start::Beginning, Until::End).await.unwrap();
+            let mut reader = session.read(ledger.shard(shard), Start::Beginning, Until::End).await.unwrap();
             while reader.next().await.transpose().unwrap().is_some() {}
             (client.topic("_group.books").await.unwrap().id().shard(0), reader.bookmark())
         });
@@ -258,11 +253,26 @@ fn an_atomic_entry_that_an_earlier_release_has_begun_to_pass_comes_once() {
         let commit = NewEntry::new("").header(COMMIT_HEADER.replace('.', "!"), format!("7 0 {place}"));
         let mut payload = Addressed::new([log], &commit).unwrap().payload.to_vec();
         *payload.iter_mut().find(|byte| **byte == b'!').unwrap() = b'.';
-        let (old_member, mut unsent) = (market.world.new_client(EAST), Some(payload));
-        market.world.run_program(old_member, move |client, now, _| {
+        let (old_member, mut unsent) = (self.world.new_client(region), Some(payload));
+        self.world.run_program(old_member, move |client, now, _| {
             unsent.take().inspect(|it| drop(client.submit(now, &client.session(), log, it).unwrap()));
         });
-        market.world.run_for(Duration::from_secs(1));
+        self.world.run_for(Duration::from_secs(1));
+    }
+}
+
+/// BUG-5208. A member of an earlier release has passed the entry on one shard. It delivered it only if that was the lowest.
+#[test]
+fn an_atomic_entry_that_an_earlier_release_has_begun_to_pass_comes_once() {
+    for (passed, due) in [(0, vec![]), (1, vec!["pay"])] {
+        let mut market = Market::open(GroupOrder::PerKey, [[2, 1, 1]; 2]);
+        market.world.mend_all();
+        market.run(EAST, async |client| {
+            let ledger = client.topic(NAMES[0]).await.unwrap();
+            join_per_key(&client, &ledger).await.leave().await;
+            transfer_to_a_lower_shard(&client, &ledger).await;
+        });
+        market.commit_as_an_earlier_release(EAST, passed);
         let taken = market.run(EAST, async |client| {
             let ledger = client.topic(NAMES[0]).await.unwrap();
             // Its plans stand for that commit, and are all that the next member reads.
@@ -271,4 +281,32 @@ fn an_atomic_entry_that_an_earlier_release_has_begun_to_pass_comes_once() {
         });
         assert_eq!(taken, due);
     }
+}
+
+/// BUG-5840. The west has passed the entry on its key's shard by the old rule, and the east on the lowest by the new.
+#[test]
+fn regions_that_gave_an_atomic_entry_different_homes_are_not_joined_until_one_has_passed_it() {
+    let mut market = Market::open(GroupOrder::PerKey, [[2, 1, 1]; 2]);
+    market.world.mend_all();
+    let mut members = market.run(EAST, async |client| {
+        let ledger = client.topic(NAMES[0]).await.unwrap();
+        let members = [join_per_key(&client, &ledger).await, join_per_key(&client, &ledger).await];
+        client.move_group("books", GroupMove::EveryRegion).await.unwrap();
+        transfer_to_a_lower_shard(&client, &ledger).await;
+        client.session().append(ledger.id().shard(0), "later").await.unwrap();
+        members
+    });
+    market.world.run_for(Duration::from_secs(2));
+    market.commit_as_an_earlier_release(WEST, 1);
+    members.sort_by_key(Member::shards);
+    market.run(EAST, async move |client| {
+        let [payees, payers] = &mut members;
+        assert_eq!(take_all(payees).await, ["later"]);
+        payees.commit().await.unwrap();
+        let moved = client.move_group("books", GroupMove::Here).await;
+        assert!(matches!(moved, Err(GroupError::Unaligned { .. })), "{moved:?}");
+        assert_eq!(take_all(payers).await, ["pay"]);
+        payers.commit().await.unwrap();
+        client.move_group("books", GroupMove::Here).await.unwrap();
+    });
 }

@@ -342,6 +342,15 @@ impl Progress {
         self.own.values().chain([&self.shared])
     }
 
+    /// The stamps between which a region has chosen homes by keys and another has not, if it has worked there. Sharing the
+    /// rows would give those entries other homes.
+    pub fn disputed_homes(&self, region: Origin) -> Option<(PerOrigin<Stamp>, PerOrigin<Stamp>)> {
+        let (row, mut highest) = (self.row_of(region), PerOrigin::default());
+        self.rows().for_each(|it| highest.merge(&it.keyless_homes_to));
+        let has_worked = row.furthest().parts().iter().any(|it| !row.keyless_homes_to.covers(&it.place()));
+        (has_worked && !row.keyless_homes_to.covers(&highest)).then_some((row.keyless_homes_to, highest))
+    }
+
     /// The row that a region's commits extend while the group has this home.
     pub fn row_for_commits(&mut self, region: Origin, home: Home) -> &mut Row {
         if home == Home::EveryRegion { self.own_row(region) } else { &mut self.shared }

@@ -10,7 +10,7 @@ use crate::machine::{
     Claim, GroupRecord, GroupState, HearFromRegions, Home, LEASE_WAIT, MAX_SKIPS, SESSION_TIMEOUT, Sleep,
     Tolerance, key_shards,
 };
-use crate::{Client, GroupError, MemberId, ReadError, Start, Until};
+use crate::{Client, GroupError, GroupOrder, MemberId, ReadError, Start, Until};
 
 /// A start may be this far ahead of the client's clock, as another machine's "now" may be.
 const MAX_WAIT_FOR_START: Duration = Duration::from_secs(5);
@@ -166,6 +166,7 @@ impl Client {
             } else if to != GroupMove::Here {
                 claim.forced(home)
             } else if claim.home != home {
+                self.check_homes_agree(&state).await?;
                 // A request that could not be settled would stop the old home when the link heals.
                 loaded.hear_from(&claim.request(here).awaited(), Duration::ZERO).await?;
                 claim.request(here)
@@ -180,6 +181,31 @@ impl Client {
             loaded.log_claim(state, next).await?;
         }
         Err(GroupError::TimedOut)
+    }
+
+    /// BUG-5840. A `per-key` group in every region may pass an atomic entry on some of its shards and not on others. Its regions'
+    /// places can be joined only if that entry has the same home in each.
+    async fn check_homes_agree(&self, state: &GroupState) -> Result<(), GroupError> {
+        for region in self.origins().filter(|_| state.terms.order == GroupOrder::PerKey) {
+            let Some((after, through)) = state.progress.disputed_homes(region) else { continue };
+            let (topics, place) =
+                (self.topics_of(state).await?, state.progress.row_of(region).places().bookmark());
+            let (mut backlog, mut read) =
+                (self.session().read(&topics, Start::Bookmark(place), Until::End).await?, after);
+            while !read.covers(&through)
+                && let Some(entry) = backlog.next().await.transpose()?
+            {
+                let (stamp, origin) = (entry.stamp, entry.origin());
+                if after[origin] < stamp
+                    && stamp <= through[origin]
+                    && !key_shards(&entry, &topics).is_empty()
+                {
+                    return Err(GroupError::Unaligned { region: self.region_name(region) });
+                }
+                read[origin] = read[origin].max(stamp);
+            }
+        }
+        Ok(())
     }
 
     /// The round trip of a [`Claim`], for a group that keeps a log of its own. It waits until this region has all that those
