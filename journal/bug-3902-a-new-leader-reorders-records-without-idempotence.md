@@ -1,6 +1,12 @@
 # BUG-3902: a change of leader reorders the records of a producer without idempotence
 
-2027-01-09. Severity: medium. Status: closed, as the client's.
+2027-01-09. Severity: critical. Status: **open**.
+
+**Kind.** Lost data and wrong answers.
+
+**What happens.** When a partition's leader changes, a Kafka producer without idempotence can have acknowledged records stored out of order, with no error and no retry. That is the default of librdkafka, sarama and kafkajs.
+
+**How to avoid it.** Set `enable.idempotence=true`.
 
 When a partition's leader changes, a Kafka producer without idempotence can have records that were in flight together stored out of order. That takes no error and no retry. librdkafka does it even with `max.in.flight=1`.
 Nothing was changed in the server. [The manual](../docs/KAFKA.md#what-differs) lists it as a difference, and tells every producer to set `enable.idempotence=true`.
