@@ -156,7 +156,7 @@ impl TopicWork {
         let start = Start::Bookmark(joined.to_string().parse().expect("a bookmark parses"));
         let wanted = match pieces.iter().map(|it| it.from_ms).min() {
             Some(time_ms @ 1..) => {
-                Wanted::AfterAndSince { places, time_ms, delivered: joined.context().seen }
+                Wanted::AfterAndSince { places, time_ms, delivered: joined.context().seen.into() }
             }
             _ => Wanted::After(places),
         };

@@ -19,7 +19,7 @@ pub enum Wanted {
     AfterAndSince {
         places: BTreeMap<Shard, PerOrigin<Stamp>>,
         time_ms: u64,
-        delivered: PerOrigin<Stamp>,
+        delivered: Box<PerOrigin<Stamp>>,
     },
     Last(usize),
 }
