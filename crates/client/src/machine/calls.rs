@@ -14,6 +14,7 @@ use sennit_wire::{
     Time,
 };
 
+use super::TRIM_LEASE;
 use super::ids::rank;
 pub use super::ids::{CallId, Mailbox};
 use super::read_stream::{AnswerFate, Answered, ReadStream};
@@ -81,6 +82,8 @@ struct Call {
     read_stream: ReadStream,
     /// For an end: the lane whose undecided append it waits for.
     held_by: Option<Lane>,
+    /// For cutoffs: until this time it is asked again, for as long as its answer is not taken.
+    fresh_until: Time,
 }
 
 /// A large page that a node has lately sent, for the oldest read that it has.
@@ -272,6 +275,7 @@ impl Calls {
             holders: Vec::new(),
             read_stream: ReadStream::default(),
             held_by: None,
+            fresh_until: Time::default(),
         };
         self.calls.insert(id, Box::new(call));
         id
@@ -505,9 +509,18 @@ impl Calls {
         self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.came_nearer.max(owner.throttled))
     }
 
-    pub fn record_cutoffs(&mut self, now: Time, id: u64) {
-        if let Some(call) = self.calls.get(&CallId(id)).filter(|call| call.request.is_some()) {
-            self.owners.entry(call.mailbox).and_modify(|owner| owner.cutoffs_came = now);
+    pub fn keep_fresh(&mut self, id: CallId, until: Time) {
+        self.calls.entry(id).and_modify(|call| call.fresh_until = until);
+    }
+
+    pub fn answer_cutoffs(&mut self, now: Time, id: u64, response: Response, view: &mut View) {
+        let Some(call) = self.calls.get(&CallId(id)).filter(|call| call.request.is_some()) else { return };
+        self.owners.entry(call.mailbox).and_modify(|owner| owner.cutoffs_came = now);
+        let repeat = (now < call.fresh_until).then(|| call.request.clone());
+        self.answer(id, response, view);
+        if let Some((request, call)) = repeat.zip(self.calls.get_mut(&CallId(id))) {
+            (call.request, call.sends, call.due) = (request, 0, now + TRIM_LEASE / 2);
+            self.timers.set(call);
         }
     }
 
@@ -642,6 +655,8 @@ impl Calls {
                     self.timers.set(call);
                     continue;
                 }
+                // An answer that is being kept fresh lasts only while its repeats are answered.
+                call.answer.take_if(|_| call.sends > 0 && call.request.is_some());
                 call.turn += 1;
                 call.holders.retain(|node| Some(*node) != call.sent_to);
                 call.send(now, view);

@@ -195,6 +195,7 @@ impl ClientCore {
     pub fn handle_response(&mut self, now: Time, from: NodeId, response: impl Into<Received>) {
         let Received { response, decoded } = response.into();
         let view = &mut self.view;
+        view.notice_pause(now);
         match response {
             Response::Pong { clock, region_uuid, is_current } => {
                 self.handle_pong(now, from, clock, region_uuid, is_current)
@@ -258,10 +259,7 @@ impl ClientCore {
                 view.see(clock);
                 self.calls.answer(id, response, view);
             }
-            Response::Cutoffs { id, .. } => {
-                self.calls.record_cutoffs(now, id);
-                self.calls.answer(id, response, view);
-            }
+            Response::Cutoffs { id, .. } => self.calls.answer_cutoffs(now, id, response, view),
             Response::Held { id, coordinator } => self.calls.record_hold(id, coordinator),
             Response::Lagging { lane, id, lag_ms } => {
                 self.appends.handle_lag(lane, id, Duration::from_millis(lag_ms.into()))
@@ -278,9 +276,12 @@ impl ClientCore {
                 self.calls.record_nearer(now, from, id, view)
             }
             Response::Read { id, answer: ReadAnswer::Queued } => self.calls.spread_or_wait(now, id, view),
-            Response::Read { id, answer } => {
-                self.calls.answer_read(now, id, Answered { node: from, arrived: now, answer, decoded }, view)
-            }
+            Response::Read { id, answer } => self.calls.answer_read(
+                now,
+                id,
+                Answered { node: from, arrived: view.arrival(now), answer, decoded },
+                view,
+            ),
             Response::Update(update) => {
                 let origins = view.origins;
                 self.calls.subscriptions.handle_update(now, from, *update, view);
@@ -399,6 +400,7 @@ impl ClientCore {
 
     /// Cuts batches, and does whatever is due.
     pub fn advance(&mut self, now: Time) {
+        self.view.notice_pause(now);
         self.view.ping(now);
         self.advance_placing(now);
         self.appends.advance(now, &mut self.view);

@@ -157,6 +157,8 @@ pub(crate) struct CommitInfo {
     pub trims: BTreeMap<Origin, TrimPoint>,
     pub cutoffs: BTreeMap<Origin, Cutoffs>,
     pub holds: Holds,
+    /// The horizons that those trims and cutoffs were made for.
+    pub expired: sennit_wire::Expired,
     pub archives: Archives,
     pub admitted: AdmittedHistories,
 }

@@ -341,8 +341,7 @@ impl Server {
                 let response = if !selection.fits(ctx.setup.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
                 } else if replica.is_some_and(|it| self.known_trims.may_serve(ctx, it)) {
-                    let expired =
-                        replica.map(|it| expired_of(&it.log().state, &selection)).unwrap_or_default();
+                    let expired = replica.map(|it| expired_of(ctx, it.log(), &selection)).unwrap_or_default();
                     Response::Cutoffs {
                         id,
                         missed: replica

@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::FutureExt;
 use sennit::{
     Bookmark, GroupError, GroupOptions, ReadError, Retain, Session, Start, Status, Topic, TopicError,
     TrimError, Until,
 };
 use sennit_checker::marks::mark;
 use sennit_sim::{BucketFault, Death, ObjectHarm, Party, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin, Stamp};
+use sennit_wire::{AdminCommand, Lane, Origin, Request, Stamp};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -681,6 +682,83 @@ fn readers_and_members_give_nothing_that_they_fetched_before_a_trim_or_an_erasur
             assert!(matches!(next, Some(Err(GroupError::Trimmed { .. }))), "{next:?}");
         });
     }
+}
+
+/// BUG-5820.
+#[test]
+fn a_caller_that_polls_and_never_waits_gets_entries_but_no_erased_one() {
+    let mut world = filled(&[3]);
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let mut reader = Some(world.block_on(&process, async move {
+        let people = session.client().topic("people").await.unwrap();
+        let mut reader = session.read([&people], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        reader
+    }));
+    let mut poll = |world: &mut World| {
+        world.run_for(SECOND / 3);
+        let mut own = reader.take().unwrap();
+        let polled;
+        (polled, reader) = world.block_on(&process, async move { (own.next().now_or_never(), Some(own)) });
+        polled.flatten()
+    };
+    assert!((0..4).any(|_| poll(&mut world).is_some_and(|it| it.is_ok())));
+    assert!(poll(&mut world).is_none());
+    erase_people_so_far(&mut world);
+    let next = (0..4).find_map(|_| poll(&mut world));
+    assert!(matches!(next, Some(Err(ReadError::Trimmed { .. }))), "{next:?}");
+}
+
+/// BUG-5821. Its pages wait in its sockets.
+#[test]
+fn a_reader_that_wakes_from_a_pause_gives_nothing_that_was_erased_meanwhile() {
+    let mut world = filled(&[3]);
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let next = world.spawn(&process, async move {
+        let people = session.client().topic("people").await.unwrap();
+        session.read([people.shard(0).unwrap()], Start::End, Until::Forever).await.unwrap().next().await
+    });
+    world.run_for(SECOND);
+    world.pause_client(process.id);
+    append(&mut world, EAST, "people", 24..25);
+    erase_people_so_far(&mut world);
+    world.run_for(SECOND);
+    world.resume_client(process.id);
+    world.run_until("the reader to wake", |_| next.is_ready());
+    let next = next.take().flatten();
+    assert!(matches!(next, Some(Err(ReadError::Trimmed { .. }))), "{next:?}");
+}
+
+/// BUG-5822. It asks for more pages only once it has given all that it had merged, as it did before it had a lease.
+#[test]
+fn a_slow_callers_renewals_fetch_nothing() {
+    let mut shape = Shape::plain(1);
+    shape.client.page_bytes = 16 << 10;
+    let mut world = World::healthy(shape);
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let mut reader = world.block_on(&process, async move {
+        for _ in 0..4000 {
+            session.append(0, vec![7; 1000]).await.unwrap();
+        }
+        let mut reader = session.read([0], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        reader
+    });
+    let reads = world.count_messages(|it| matches!(it.request(), Some(Request::Read(_))));
+    let renewals = world.count_messages(|it| matches!(it.request(), Some(Request::Cutoffs { .. })));
+    world.run_for(SECOND / 4);
+    reads.take();
+    for _ in 0..3 {
+        reader = world.block_on(&process, async move {
+            reader.next().await.unwrap().unwrap();
+            reader
+        });
+        world.run_for(SECOND / 4);
+    }
+    assert!(renewals.count() >= 3 && reads.count() == 0, "{} and {}", renewals.count(), reads.count());
 }
 
 /// A reader that is slower than its lease loses nothing by a trim of what it has had. One from `oldest` that has given nothing moves on.

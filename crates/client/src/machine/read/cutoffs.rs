@@ -18,7 +18,10 @@ pub struct FindCutoffs {
     calls: BTreeMap<(Stream, Option<NodeId>), Option<CallId>>,
     /// The nodes that may have told the reader of a trim. Another replica may have yet to hear of that trim's horizon.
     witnesses: BTreeSet<(Stream, NodeId)>,
-    began_at: Option<Time>,
+    /// Since when only witnesses have had yet to answer.
+    witnesses_awaited_since: Option<Time>,
+    /// It ended without one's answer, and so perhaps without the horizon of a cutoff that the reader has skipped.
+    pub lacks_witness: bool,
     only_trims: bool,
     found: BTreeMap<Shard, PerOrigin<Stamp>>,
     /// The cutoffs that the region took over from others as it joined.
@@ -37,6 +40,11 @@ impl FindCutoffs {
     /// Leaves out what retention has taken.
     pub fn of_trims() -> Self {
         Self { only_trims: true, ..Self::default() }
+    }
+
+    /// Has the client ask again and again until this time, or until the next poll takes the answers.
+    pub fn keep_fresh(&self, ctx: &mut OpContext, until: Time) {
+        self.calls.values().flatten().for_each(|call| ctx.calls.keep_fresh(*call, until));
     }
 
     /// A lane that has yet to answer.
@@ -65,14 +73,19 @@ impl FindCutoffs {
                 }
             }
         }
-        // A witness may have failed since. The other replicas have had time to catch up by then.
-        let deadline = *self.began_at.get_or_insert(ctx.now) + ctx.view.tuning.resend_after;
-        let mut awaited = self.calls.iter().filter(|(_, call)| call.is_some());
-        let is_done = awaited.all(|((_, witness), _)| witness.is_some() && ctx.has_come(deadline));
-        if is_done {
+        if self.calls.iter().any(|((_, witness), call)| witness.is_none() && call.is_some()) {
+            return Ok(None);
+        } else if self.awaited().is_some() {
+            // A witness may have failed since.
+            let deadline =
+                *self.witnesses_awaited_since.get_or_insert(ctx.now) + ctx.view.tuning.resend_after;
+            if !ctx.has_come(deadline) {
+                return Ok(None);
+            }
+            self.lacks_witness = true;
             self.calls.values_mut().filter_map(Option::take).for_each(|call| ctx.calls.forget(call));
         }
-        Ok(is_done.then(|| SharedCutoff::group(self.found.clone().into_iter())))
+        Ok(Some(SharedCutoff::group(self.found.clone().into_iter())))
     }
 
     /// Has the shards begin after all that has expired on any of their lanes. Streams drop their entries at different

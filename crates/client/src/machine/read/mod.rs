@@ -90,11 +90,13 @@ pub struct ReaderCore {
     starts_anew: bool,
     /// Where each pass ends, if it is not to look for itself.
     kept_end: Option<(Stamp, EpochVector)>,
+    /// The ready entries have had their exchange, and only wait for their lease.
+    awaits_lease: bool,
 }
 
 impl ReaderCore {
     fn of(pass: Pass) -> Self {
-        Self { pass, next: None, starts_anew: false, kept_end: None }
+        Self { pass, next: None, starts_anew: false, kept_end: None, awaits_lease: false }
     }
 
     pub fn mailbox(&self) -> Mailbox {
@@ -223,8 +225,8 @@ impl ReaderCore {
 
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
-        // Those that are ready are only waiting for their lease.
-        if !self.pass.ready.is_empty() {
+        self.awaits_lease = !self.pass.ready.is_empty();
+        if self.awaits_lease {
             return;
         }
         self.pass.merge();
@@ -243,6 +245,8 @@ impl ReaderCore {
     pub fn exchange(&mut self, client: &mut ClientCore, now: Time) -> bool {
         let has_news = match self.pass.needs_reopening && self.pass.ending.is_none() {
             true => self.reopen(client, now),
+            // On a thin link, more pages would keep the lease's answer waiting.
+            false if self.awaits_lease => false,
             false => self.pass.exchange(client, now),
         };
         let has_passed = self.pass_other_keys();

@@ -485,6 +485,11 @@ impl Pass {
             // Shards that join a cursor late would hear too late what retention has dropped. So that is asked first.
             && (self.merge.has_all_answers() || !self.would_share_cursors(ctx.view, &cutoffs))
         {
+            // It forgets what that node told it, and begins again with the others.
+            if self.find_cutoffs.as_ref().is_some_and(|find| find.lacks_witness) {
+                self.resume(self.until);
+                return Ok(true);
+            }
             let (before, is_trimmed) = (self.bookmark.clone(), !cutoffs.is_empty());
             skip_cutoffs(&mut self.bookmark, cutoffs);
             // With only local entries, the newest stamp that any shard has lost is already a place in the order.

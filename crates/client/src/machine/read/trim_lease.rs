@@ -20,6 +20,9 @@ use crate::machine::{ClientCore, Entry, OpContext};
 /// How long after a node has vouched for an entry it may still be given out.
 pub const TRIM_LEASE: Duration = Duration::from_millis(125);
 
+/// A caller's next poll may come this many times later than its last did.
+const POLL_SLACK: u32 = 4;
+
 #[derive(Default)]
 pub struct TrimLease {
     /// When the oldest page with a ready entry arrived.
@@ -28,8 +31,8 @@ pub struct TrimLease {
     renewed_at: Time,
     round_trip: Duration,
     renewal: Option<Renewal>,
-    /// The caller waited for the last renewal, but came back only once that had run out.
-    was_missed: bool,
+    /// For a caller that polls and does not wait: how long the client is to keep a renewal's answers fresh for it.
+    keep_fresh: Duration,
     /// The trims that were ahead of the reader at the last renewal.
     cutoffs: BTreeMap<Shard, PerOrigin<Stamp>>,
 }
@@ -43,7 +46,9 @@ struct Renewal {
 
 impl TrimLease {
     fn ends_at(&self) -> Time {
-        self.fetched_at.max(self.renewed_at) + TRIM_LEASE
+        // A distant reader would otherwise stand still for most of each round trip.
+        let renewal = self.round_trip.clamp(TRIM_LEASE, 2 * TRIM_LEASE);
+        (self.fetched_at + TRIM_LEASE).max(self.renewed_at + renewal)
     }
 
     /// A reader that goes on from renewal to renewal asks early, so that a distant one need not stop.
@@ -106,6 +111,9 @@ impl Pass {
         if self.lease.is_due(ctx.now) {
             let mut find = FindCutoffs::of_trims();
             find.poll(ctx, &self.lanes)?;
+            if has_run_out && !self.lease.keep_fresh.is_zero() {
+                find.keep_fresh(ctx, ctx.now + self.lease.keep_fresh);
+            }
             self.lease.renewal = Some(Renewal { find, began_at: ctx.now, is_awaited: has_run_out });
         }
         let Some(renewal) = self.lease.renewal.as_ref().filter(|_| has_run_out) else { return Ok(()) };
@@ -119,11 +127,17 @@ impl Pass {
 
     fn finish_renewal(&mut self, ctx: &OpContext, renewal: &Renewal, cutoffs: Vec<SharedCutoff>) {
         let (lease, answered_at) = (&mut self.lease, ctx.calls.cutoffs_came(self.mailbox));
-        let is_missed = renewal.is_awaited && ctx.now >= answered_at + TRIM_LEASE;
-        // A caller that polls and never waits would miss every one. It gets the second, which is as recent as its last poll.
-        lease.renewed_at = if is_missed && lease.was_missed { ctx.now } else { answered_at };
-        lease.was_missed = is_missed && !lease.was_missed;
-        lease.round_trip = answered_at.max(renewal.began_at) - renewal.began_at;
+        if renewal.began_at < ctx.view.woke_at {
+            // The answers may have waited in a socket.
+            return;
+        } else if lease.keep_fresh.is_zero() {
+            lease.round_trip = answered_at.max(renewal.began_at) - renewal.began_at;
+        }
+        lease.renewed_at = answered_at;
+        // The caller came back too late, as one that never waits would every time.
+        if renewal.is_awaited && ctx.now >= lease.ends_at() {
+            lease.keep_fresh = (ctx.now - renewal.began_at) * POLL_SLACK;
+        }
         let passed = self.bookmark.lowest_place();
         let ahead = cutoffs.into_iter().filter(|it| !passed.covers(&it.place));
         lease.cutoffs =

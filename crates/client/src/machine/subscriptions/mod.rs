@@ -338,7 +338,7 @@ impl Subscriptions {
         let Some(feed) = self.feeds.get_mut(&part.stream).filter(|feed| feed.node == node) else {
             return Ok(());
         };
-        let mut overrun = Vec::new();
+        let (mut overrun, arrived) = (Vec::new(), view.arrival(now));
         let mut give = |call: CallId, fragment: &Bytes, range: Range<usize>| {
             let Some(member) = self.members.get_mut(&call).filter(|member| member.after.is_some()) else {
                 return;
@@ -346,7 +346,7 @@ impl Subscriptions {
             if member.gathered.plain_bytes() > member.limit_bytes {
                 return overrun.push(call);
             } else if member.gathered.plain_bytes() == 0 {
-                member.gathered_since = now;
+                member.gathered_since = arrived;
                 if self.woken.last() != Some(&member.mailbox) {
                     self.woken.push(member.mailbox);
                 }

@@ -20,7 +20,7 @@ use sennit_wire::{
 use super::grace::{grace_horizon, has_grace};
 use super::size::place_at;
 use crate::context::NodeContext;
-use crate::lane::log::RecordBuilder;
+use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::TopicHorizons;
 use crate::state::legacy::SUSPENSION_AGE_MS;
 use crate::state::{Ages, Change, GRACE_AGE_MS, LaneState, OrderPlace, RetentionChange, age_ms};
@@ -115,14 +115,22 @@ pub(super) fn log_expired(ctx: &NodeContext, builder: &mut RecordBuilder, expire
     }
 }
 
-/// What the lane has logged of its horizons, with only the selection's topics.
-pub(crate) fn expired_of(state: &LaneState, selection: &Selection) -> Expired {
-    let (logged, cutoffs) = (&state.retention.expired, &state.retention.cutoffs);
+/// What the lane has logged of its horizons, with only the selection's topics. They are as new as the store's cutoffs, which a node
+/// outside the lane may have had from a member.
+pub(crate) fn expired_of(ctx: &NodeContext, log: &Log, selection: &Selection) -> Expired {
+    let (logged, heard) = (&log.state.retention.expired, &log.heard_expired);
+    let cutoffs =
+        || ctx.setup.cluster.origins().map(|origin| ctx.store.cutoffs(Stream { lane: log.lane, origin }));
     let shards = if let Selection::Only(shards) = selection { &shards[..] } else { &[] };
     let topics = shards.iter().filter_map(|shard| shard.topic());
-    let own = topics.filter(|topic| cutoffs.values().any(|it| it.topics.contains_key(topic)));
-    let topics = own.map(|topic| (topic, logged.topics.get(&topic).copied().unwrap_or_default())).collect();
-    Expired { topics, ..*logged }
+    let own = topics.filter(|topic| cutoffs().any(|it| it.topics.contains_key(topic)));
+    let own = BTreeSet::from_iter(own);
+    let [mut expired, heard] = [logged, heard].map(|all| {
+        let topics = own.iter().map(|topic| (*topic, all.topics.get(topic).copied().unwrap_or_default()));
+        Expired { topics: topics.collect(), ..*all }
+    });
+    expired.merge(&heard);
+    expired
 }
 
 /// The ages that topics are kept for.

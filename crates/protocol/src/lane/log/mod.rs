@@ -57,6 +57,8 @@ pub(crate) struct Log {
     verified: Option<(GenerationHistory, Position)>,
     /// The trims that a member has told of, which may be newer than the state's.
     heard_trims: PerOrigin<Index>,
+    /// Likewise, the horizons of those and of the cutoffs that it told of.
+    pub heard_expired: sennit_wire::Expired,
     fetcher: RunFetcher,
     pub parts: CatchUpParts,
     pub recent: RecentChanges,
@@ -84,6 +86,7 @@ impl Log {
             diverged: false,
             verified: None,
             heard_trims,
+            heard_expired: Default::default(),
             fetcher,
             parts,
             recent,
@@ -229,13 +232,13 @@ impl Log {
             (self.state.generation_history.clone(), self.state.retention.trims.clone());
         let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.clone());
         let (tip, admitted) = (ctx.tip(self.lane).position, self.admitted_histories(ctx));
-        let holds = self.state.retention.holds.clone();
-        CommitInfo { generation_history, tip, trims, cutoffs, holds, archives, admitted }
+        let (holds, expired) = (self.state.retention.holds.clone(), self.state.retention.expired.clone());
+        CommitInfo { generation_history, tip, trims, cutoffs, holds, expired, archives, admitted }
     }
 
     /// Commits or drops the tail, verifies the rest of the log, and drops what the lane has trimmed.
     pub fn handle_commit_info(&mut self, ctx: &mut NodeContext, info: CommitInfo) {
-        let CommitInfo { generation_history, tip, trims, cutoffs, holds, archives, admitted } = info;
+        let CommitInfo { generation_history, tip, trims, cutoffs, holds, expired, archives, admitted } = info;
         // An older account could be from a log that the lane has since gone on without.
         if ctx.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
             return;
@@ -254,13 +257,14 @@ impl Log {
         if tip >= self.verified_log(ctx).1 {
             replace_cutoffs(ctx, self.lane, &cutoffs, &holds);
             apply_archives(ctx, self.lane, &archives);
-            self.heard_trims = PerOrigin::default();
+            (self.heard_trims, self.heard_expired) = (PerOrigin::default(), Default::default());
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
             for origin in ctx.setup.cluster.origins() {
                 undo_uncommitted_trim(&mut ctx.store, self, origin, trims.get(&origin));
             }
         }
         apply_trims(&mut ctx.store, self.lane, &trims);
+        self.heard_expired.merge(&expired);
         ctx.known.ranges.is_stale |=
             before != (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
     }
@@ -511,6 +515,7 @@ impl Log {
             self.store_key_runs(&mut ctx.store);
             (ctx.known.ranges.is_stale, ctx.known.may_have_new_splits) = (true, true);
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs, &self.state.retention.holds);
+            self.heard_expired = Default::default();
             self.apply_trims(ctx);
             ctx.health.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);
         }
