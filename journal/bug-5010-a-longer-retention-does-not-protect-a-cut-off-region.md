@@ -7,9 +7,10 @@
 **Cause.** A change of retention asked no other region.
 
 **Fix.** The change takes effect here as before. Unless it shortens the retention, the call then waits for every living region to answer a mark, and fails with the name of one that does not. A repeat changes nothing, and waits again. Kafka's `retention.ms` is covered too.
+At first "shorter" went by this region's last value. An independent test then set `forever` and `30d` in one split, and the second succeeded. A shorter one now waits too, unless every region has admitted the whole catalogue.
 Refusing the change was rejected, since this region's entries need it at once. So was stopping retention in a split, which would fill disks.
 
-**With other events.** A shorter retention does not wait, since it may be the cure for a full disk. A retired region is not waited for. Nothing stored changes, so raises, growth, restores, overrules and quotas see nothing new.
+**With other events.** A shorter retention does not wait, since it may be the cure for a full disk. But after any other change of topics that some region has yet to admit, it takes effect and then fails like a longer one. A retired region is not waited for. Nothing stored changes, so raises, growth, restores, overrules and quotas see nothing new.
 
 **What is left.** A region that has not heard still deletes by the old age. The operator now knows, and can give the same command there.
 

@@ -52,27 +52,44 @@ impl Client {
     }
 
     /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it. Unless it shortens
-    /// that, it then waits for them, and [fails](TopicError::RetentionUnheard) while one may still delete by the old retention.
+    /// what they all have, it then waits for them, and [fails](TopicError::RetentionUnheard) while one may still delete by the old retention.
     pub async fn set_retention(&self, name: &str, retain: Retain) -> Result<Topic, TopicError> {
-        let before = self.describe_topic(name).await?.retain();
+        let is_safe = self.is_shorter_everywhere(self.describe_topic(name).await?.retain(), retain).await;
         let topic = self.shared().run(ChangeTopic::retention(name, retain)).await?;
-        self.await_retention(before, retain).await.map(|()| topic)
+        if !is_safe {
+            self.hear_from_regions(TopicError::RetentionUnheard).await?;
+        }
+        Ok(topic)
     }
 
-    /// One that changes nothing here waits too, since it may repeat one that failed.
-    async fn await_retention(&self, before: Retain, after: Retain) -> Result<(), TopicError> {
-        let is_shorter = before != after && before.longer(after) == before;
-        if is_shorter { Ok(()) } else { self.hear_from_regions(TopicError::RetentionUnheard).await }
+    /// Whether it shortens the retention, and every living region has admitted this one's catalogue, and so has that retention too.
+    /// One that changes nothing here may repeat one that failed.
+    async fn is_shorter_everywhere(&self, before: Retain, after: Retain) -> bool {
+        if before == after || before.longer(after) != before {
+            return false;
+        } else if self.shared().with(|state, _| state.machine.origins()) == 1 {
+            return true;
+        }
+        let (reports, lane) = (self.reports().await, self.layout().epoch_lane());
+        let reports = || reports.iter().filter_map(|(_, report)| report.as_ref());
+        let catalogues = reports().flat_map(|it| &it.replicas).filter(|it| it.lane == lane);
+        let Some(newest) = catalogues.map(|it| it.tip.newest_entry).max() else { return false };
+        let regions = || reports().flat_map(|it| &it.regions).filter(|it| it.origin != self.origin());
+        regions()
+            .all(|one| regions().any(|it| it.origin == one.origin && (it.retired || it.admitted >= newest)))
     }
 
     /// Makes a change unless the topic's retention or configs have changed since this lookup. After false, look the
     /// topic up again, and work the change out afresh.
     #[doc(hidden)]
     pub async fn change_found_topic(&self, topic: &Topic, change: TopicChange) -> Result<bool, TopicError> {
-        let retain = change.retain;
+        let is_safe = match change.retain {
+            Some(retain) => self.is_shorter_everywhere(topic.retain(), retain).await,
+            None => true,
+        };
         let has_succeeded = self.shared().run(SwapSettings::new(topic.clone(), change)).await?.has_succeeded;
-        if let Some(retain) = retain.filter(|_| has_succeeded) {
-            self.await_retention(topic.retain(), retain).await?;
+        if has_succeeded && !is_safe {
+            self.hear_from_regions(TopicError::RetentionUnheard).await?;
         }
         Ok(has_succeeded)
     }

@@ -122,10 +122,11 @@ fn a_longer_retention_takes_effect_in_a_split_but_fails_until_every_region_has_h
     world.isolate(WEST);
     run(&mut world, &east, async move |client| {
         client.set_retention("orders", hours(1)).await.unwrap();
-        for _ in 0..2 {
-            let failed = client.set_retention("orders", hours(3)).await;
+        // The last is shorter than this region's, but longer than what the other has.
+        for count in [4, 4, 3] {
+            let failed = client.set_retention("orders", hours(count)).await;
             assert!(matches!(failed, Err(TopicError::RetentionUnheard(_))), "{failed:?}");
-            assert_eq!(client.describe_topic("orders").await.unwrap().retain(), hours(3));
+            assert_eq!(client.describe_topic("orders").await.unwrap().retain(), hours(count));
         }
     });
     world.mend_all();
