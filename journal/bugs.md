@@ -512,13 +512,13 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [3861](bug-3861-a-join-succeeds-though-its-start-is-dropped.md) | critical | fixed | A join succeeded though its start was then dropped |
 | [3900](bug-3900-javas-old-batch-was-stored-twice.md) | high | fixed | A batch that Java retried behind five newer ones was stored twice |
 | [3901](bug-3901-an-abandoned-commit-landed-last.md) | medium | fixed | A Kafka commit that its client had given up replaced later ones |
-| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | medium | closed | A change of leader reorders the records of a producer without idempotence |
+| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | critical | **open** | A change of leader reorders the records of a producer without idempotence |
 | [3903](bug-3903-an-overrules-hole-cannot-always-be-placed.md) | low | fixed | A broker cannot always tell where an overrule's hole begins |
 | [3920](bug-3920-a-script-forbade-a-repeat-at-a-heal.md) | low | fixed | A script forbade a repeat that a heal allows |
 | [3922](bug-3922-short-lived-standbys-kept-no-places.md) | medium | fixed | Standbys that each lived for under 7 s kept no places |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | **open** | A join just after a long split is told that a live group has expired |
-| [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | **open** | A join waits for another region's backlog |
-| [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | **open** | A standby that came and went in a split stops a new group's home |
+| [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | fixed | A join waited for another region's backlog |
+| [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | fixed | A standby that came and went in a split stopped a new group's home |
 | [3930](bug-3930-a-repair-refused-a-copy-for-its-tombstones.md) | critical | fixed | A repair refused a copy for ever, for tombstones that hid nothing |
 | [3940](bug-3940-status-was-healthy-with-every-region-retired.md) | medium | fixed | `status` was healthy once two regions had retired each other |
 | [3941](bug-3941-status-was-healthy-with-hung-disks.md) | medium | fixed | `status` was healthy while an idle region's disks had hung |
@@ -631,6 +631,108 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [4820](bug-4820-a-replica-that-was-behind-hid-the-way-past-a-gap.md) | medium | fixed | A replica that was behind hid the entries after a gap |
 | [4830](bug-4830-a-backup-that-the-simulator-had-harmed.md) | test | fixed | The simulator called a backup sound that lacked an object it had deleted |
 | [4840](bug-4840-an-old-pong-passes-for-a-long-round-trip.md) | low | **open** | An old pong passes for a long round trip |
+| [5001](bug-5001-a-healthy-backup-cannot-be-restored.md) | critical | fixed | A healthy backup cannot be restored |
+| [5002](bug-5002-a-region-is-retired-with-the-only-copy.md) | critical | fixed | A region is retired with the only copy |
+| [5003](bug-5003-a-drain-calls-the-only-copy-unneeded.md) | critical | fixed | A drain calls the only copy unneeded |
+| [5004](bug-5004-a-node-misses-the-founding-of-a-region.md) | critical | fixed | A node misses the founding of a region |
+| [5005](bug-5005-a-bucket-in-use-is-named-for-deletion.md) | critical | fixed | A bucket in use is named for deletion |
+| [5006](bug-5006-one-keys-bookmark-trims-other-keys.md) | critical | fixed | One key's bookmark trims other keys |
+| [5007](bug-5007-an-abandoned-request-acts-on-later-state.md) | critical | fixed | An abandoned request acts on later state |
+| [5008](bug-5008-refused-appends-expire-kept-entries.md) | critical | fixed | Refused appends expire kept entries |
+| [5009](bug-5009-a-deletion-in-a-split-takes-acknowledged-appends.md) | critical | fixed | A deletion in a split takes acknowledged appends |
+| [5010](bug-5010-a-longer-retention-does-not-protect-a-cut-off-region.md) | critical | fixed | A longer retention does not protect a cut-off region |
+| [5011](bug-5011-a-rolled-back-region-expires-what-only-it-has.md) | critical | fixed | A rolled-back region expires what only it has |
+| [5012](bug-5012-a-healthy-backup-needs-a-lost-object.md) | critical | fixed | A healthy backup needs a lost object |
+| [5101](bug-5101-a-member-gets-erased-entries-from-read-ahead.md) | critical | fixed | A member gets erased entries from read-ahead |
+| [5102](bug-5102-a-new-region-gets-erased-entries.md) | critical | fixed | A new region gets erased entries |
+| [5103](bug-5103-an-erasure-misses-entries-that-it-names.md) | critical | fixed | An erasure misses entries that it names |
+| [5104](bug-5104-an-erasure-is-called-finished-without-proof.md) | critical | fixed | An erasure is called finished without proof |
+| [5105](bug-5105-an-erasure-leaves-objects-in-the-live-bucket.md) | critical | fixed | An erasure leaves objects in the live bucket |
+| [5106](bug-5106-a-versioned-bucket-is-not-named-after-an-erasure.md) | critical | fixed | A versioned bucket is not named after an erasure |
+| [5107](bug-5107-an-erasure-misreports-what-it-took.md) | critical | fixed | An erasure misreports what it took |
+| [5201](bug-5201-two-regions-create-one-group.md) | critical | fixed | Two regions created one group |
+| [5202](bug-5202-the-repeat-of-a-stored-commit-is-called-refused.md) | critical | fixed | The repeat of a stored commit was called refused |
+| [5203](bug-5203-a-piped-append-precedes-what-it-read.md) | critical | fixed | A piped append preceded what it had read |
+| [5204](bug-5204-a-guard-misses-a-tag-that-is-not-a-key.md) | critical | fixed | A guard misses a tag that is not a key |
+| [5205](bug-5205-an-untagged-entry-is-invisible-to-guards.md) | critical | fixed | An untagged entry is invisible to guards |
+| [5206](bug-5206-a-guarded-append-precedes-what-its-bookmark-read.md) | critical | fixed | A guarded append precedes what its bookmark read |
+| [5207](bug-5207-unlike-declarations-sell-a-seat-twice.md) | critical | **open** | Unlike declarations sell a seat twice |
+| [5208](bug-5208-a-per-key-group-reorders-a-keys-transfers.md) | critical | fixed | A per-key group reordered a key's transfers |
+| [5209](bug-5209-one-keys-bookmark-makes-another-reader-skip.md) | critical | fixed | One key's bookmark makes another reader skip |
+| [5210](bug-5210-a-start-at-a-time-gives-earlier-entries.md) | critical | fixed | A start at a time gives earlier entries |
+| [5211](bug-5211-a-reader-from-oldest-skips-after-it-has-caught-up.md) | critical | fixed | A reader from oldest skips after it has caught up |
+| [5212](bug-5212-an-added-region-gives-effects-without-causes.md) | critical | fixed | An added region gave effects without their causes |
+| [5213](bug-5213-an-exclusion-leaves-half-an-atomic-entry.md) | critical | **open** | An exclusion leaves half an atomic entry |
+| [5214](bug-5214-a-copied-entry-loses-its-named-keys.md) | critical | fixed | A copied entry loses its named keys |
+| [5215](bug-5215-a-reused-key-acknowledges-another-transfer.md) | critical | fixed | A reused key acknowledges another transfer |
+| [5216](bug-5216-an-emptied-bookmark-file-replays-everything.md) | critical | fixed | An emptied bookmark file replays everything |
+| [5217](bug-5217-a-read-by-key-lacks-an-entry-with-that-key.md) | critical | **open** | A read by key lacks an entry with that key |
+| [5218](bug-5218-an-expired-group-begins-again.md) | critical | fixed | An expired group began again in silence |
+| [5219](bug-5219-a-stalled-http-read-goes-past-its-end.md) | critical | fixed | A stalled HTTP read goes past its end |
+| [5220](bug-5220-a-quota-lands-a-paused-clients-append-late.md) | critical | **open** | A quota lands a paused client's append late |
+| [5301](bug-5301-offset-0-skips-a-recreated-topic.md) | critical | fixed | Offset 0 skips a recreated topic |
+| [5302](bug-5302-a-recreated-topic-reuses-offsets-after-an-overrule.md) | critical | fixed | A recreated topic reuses offsets after an overrule |
+| [5303](bug-5303-a-moved-kafka-group-skips-kept-records.md) | critical | fixed | A moved Kafka group skips kept records |
+| [5304](bug-5304-a-recreated-topic-makes-a-group-skip.md) | critical | fixed | A recreated topic makes a group skip |
+| [5305](bug-5305-a-move-to-a-lower-numbering-corrupts-state-stores.md) | critical | fixed | A move to a lower numbering corrupts state stores |
+| [5306](bug-5306-sarama-skips-from-another-regions-offset.md) | critical | **open** | Sarama skips from another region's offset |
+| [5307](bug-5307-a-moved-streams-table-lacks-rows.md) | critical | **open** | A moved Streams table lacks rows |
+| [5308](bug-5308-a-moved-merged-group-repeats-a-record.md) | critical | fixed | A moved merged group repeats a record |
+| [5309](bug-5309-the-seek-by-time-skips-after-a-move.md) | critical | fixed | The seek by time skips after a move |
+| [5310](bug-5310-an-added-region-chooses-other-primary-copies.md) | critical | **open** | An added region chooses other primary copies |
+| [5311](bug-5311-a-stored-batch-is-refused-on-its-retry.md) | critical | fixed | A stored batch is refused on its retry |
+| [5312](bug-5312-a-broker-goes-by-stale-state.md) | critical | fixed | A broker goes by stale state |
+| [5313](bug-5313-a-producers-token-changes-groups-commits.md) | high | fixed | A producer's token changes groups' commits |
+| [5314](bug-5314-late-and-dead-members-disturb-kafkas-groups.md) | high | **open** | Late and dead members disturb Kafka's groups |
+| [5401](bug-5401-a-split-that-reaches-its-share-collapses-the-cluster.md) | high | fixed | A split that reaches its share collapses the cluster |
+| [5402](bug-5402-a-compacted-backlog-fills-the-other-region.md) | high | fixed | A compacted backlog fills the other region |
+| [5403](bug-5403-redials-keep-a-healed-link-full.md) | high | fixed | Redials keep a healed link full |
+| [5404](bug-5404-a-throttled-disk-is-given-lanes-again-and-again.md) | high | **open** | A throttled disk is given lanes again and again |
+| [5405](bug-5405-a-large-region-never-finds-its-relay.md) | high | **open** | A large region never finds its relay |
+| [5406](bug-5406-a-mended-link-is-not-taken-again.md) | medium | **open** | A mended link is not taken again |
+| [5407](bug-5407-the-first-entry-of-a-small-backlog-is-late.md) | medium | **open** | The first entry of a small backlog is late |
+| [5501](bug-5501-frozen-clients-block-others-appends.md) | high | **open** | Frozen clients block others' appends |
+| [5502](bug-5502-stalled-followers-block-http-appends.md) | high | **open** | Stalled followers block HTTP appends |
+| [5503](bug-5503-listing-topics-exhausts-a-brokers-memory.md) | high | fixed | Listing topics exhausts a broker's memory |
+| [5504](bug-5504-one-fetch-of-a-merged-topic-exhausts-a-brokers-memory.md) | high | fixed | One fetch of a merged topic exhausts a broker's memory |
+| [5505](bug-5505-the-binary-form-ignores-limits.md) | high | **open** | The binary form ignores limits |
+| [5506](bug-5506-idle-clients-keep-a-restarted-region-down.md) | high | **open** | Idle clients keep a restarted region down |
+| [5507](bug-5507-a-large-group-never-settles-after-a-pause.md) | high | **open** | A large group never settles after a pause |
+| [5508](bug-5508-a-busy-shard-runs-out-of-idempotency-keys.md) | high | **open** | A busy shard runs out of idempotency keys |
+| [5509](bug-5509-large-appends-flood-a-region-with-resends.md) | high | **open** | Large appends flood a region with resends |
+| [5510](bug-5510-distant-kafka-clients-evict-each-others-logins.md) | high | **open** | Distant Kafka clients evict each other's logins |
+| [5601](bug-5601-go-and-java-stay-on-a-cut-off-node.md) | high | **open** | Go and Java stay on a cut-off node |
+| [5602](bug-5602-a-quota-stops-a-go-or-java-group.md) | high | **open** | A quota stops a Go or Java group |
+| [5603](bug-5603-a-go-or-java-group-does-nothing-behind-a-balancer.md) | high | **open** | A Go or Java group does nothing behind a balancer |
+| [5604](bug-5604-a-shared-session-outgrows-its-url.md) | high | **open** | A shared session outgrows its URL |
+| [5605](bug-5605-a-go-or-java-client-is-stranded-by-one-node.md) | high | **open** | A Go or Java client is stranded by one node |
+| [5606](bug-5606-an-append-quota-fails-go-and-java-appends.md) | high | **open** | An append quota fails Go and Java appends |
+| [5607](bug-5607-go-and-java-fail-on-quiet-keys-and-sick-nodes.md) | high | **open** | Go and Java fail on quiet keys and sick nodes |
+| [5608](bug-5608-closing-a-go-or-java-client-misbehaves.md) | high | **open** | Closing a Go or Java client misbehaves |
+| [5701](bug-5701-an-abandoned-region-stops-retention.md) | high | fixed | An abandoned region stops retention |
+| [5702](bug-5702-a-stopped-parent-blocks-an-added-lanes-readers.md) | high | **open** | A stopped parent blocks an added lane's readers |
+| [5703](bug-5703-an-empty-new-lane-stops-a-region.md) | high | **open** | An empty new lane stops a region |
+| [5704](bug-5704-no-alert-names-a-lane-that-is-wholly-down.md) | high | **open** | No alert names a lane that is wholly down |
+| [5705](bug-5705-two-stopped-lanes-refuse-every-http-append.md) | high | **open** | Two stopped lanes refuse every append that has no context |
+| [5840](bug-5840-a-move-after-an-upgrade-skips-an-atomic-entry.md) | critical | fixed | A move after an upgrade skipped an atomic entry |
+| [5900](bug-5900-a-keyed-batch-is-told-not-appended.md) | high | fixed | A keyed batch is told "not appended" of entries that are in the log |
+| [5901](bug-5901-waiting-appends-change-places.md) | high | fixed | One session's waiting appends change places |
+| [5902](bug-5902-two-callers-of-process-on-one-member.md) | high | fixed | Two callers of `process` on one Python member lose and double entries |
+| [5903](bug-5903-a-closed-reader-says-it-has-caught-up.md) | medium | fixed | A closed Python reader says that it has caught up |
+| [5904](bug-5904-a-thawed-process-makes-old-keys.md) | medium | **open** | A thawed process makes keys that are too old |
+| [5905](bug-5905-a-signal-handler-deadlocks-a-state-machine.md) | medium | fixed | A signal handler deadlocks a Python state machine |
+| [5906](bug-5906-a-second-process-ignores-its-backlog.md) | medium | fixed | A second `process` ignores its backlog |
+| [5907](bug-5907-a-stale-number-does-not-stop-a-writer.md) | medium | fixed | A stale number does not stop a named writer |
+| [5908](bug-5908-a-timed-out-read-puts-back-anothers.md) | medium | fixed | A Python read that timed out puts back another thread's |
+| [5909](bug-5909-a-batch-fails-at-a-raise-that-is-heard-of-late.md) | low | fixed | A batch fails at a raise that its client hears of late |
+| [5910](bug-5910-a-time-with-a-bad-zone-is-taken-as-utc.md) | low | fixed | A time with a malformed zone is taken as UTC |
+| [5911](bug-5911-a-number-given-to-another-shard-seems-committed.md) | medium | **open** | A lost number that is given to another shard seems committed |
+| [5920](bug-5920-a-lost-stamp-skips-new-entries-after-a-restore.md) | critical | fixed | A lost stamp skips new entries after a restore |
+| [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | **open** | A slow bucket stops the backup |
+| [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | **open** | Atomic appends overrun the reserve |
+| [5931](bug-5931-a-read-from-oldest-has-a-hole-after-a-failover.md) | critical | **open** | A read from oldest has a hole after a failover |
+| [5932](bug-5932-a-debug-check-judged-forged-records.md) | test | fixed | A debug check judged forged records |
+| [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | **open** | An old topic's offset is taken in another region |
 
 <!-- end -->
 

@@ -177,15 +177,52 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [3741](bug-3741-older-entries-left-no-room-for-a-heal.md) | high | Older entries left no room for a heal |
 | [3816](bug-3816-a-node-refuses-its-own-long-bookmark.md) | low | HTTP gives a bookmark that is too long for a request |
 | [3853](bug-3853-a-full-region-does-not-obey-a-remote-deletion.md) | medium | A full region does not obey another region's deletion |
+| [3902](bug-3902-a-new-leader-reorders-records-without-idempotence.md) | critical | A change of leader reorders the records of a producer without idempotence |
 | [3923](bug-3923-a-join-just-after-a-heal-gets-expired.md) | medium | A join just after a long split is told that a live group has expired |
-| [3924](bug-3924-a-join-waits-for-another-regions-backlog.md) | low | A join waits for another region's backlog |
-| [3925](bug-3925-a-passing-standby-stops-a-new-groups-home.md) | low | A standby that came and went in a split stops a new group's home |
 | [3971](bug-3971-a-clocks-leap-passes-for-a-queue.md) | low | A leap of a node's clock passes for a queue |
 | [4470](bug-4470-a-restore-refuses-a-place-that-it-kept.md) | low | A restore refuses a place that was read after a power cut |
 | [4552](bug-4552-a-reader-stopped-for-three-seconds-in-a-catch-up.md) | low | A reader stopped for three seconds in a catch-up |
 | [4800](bug-4800-a-wiped-node-keeps-filling-its-small-disk.md) | low | A wiped node keeps filling its small disk |
 | [4810](bug-4810-a-slow-bucket-lets-a-catch-up-fill-the-disks.md) | medium | A slow bucket lets a catch-up fill the disks |
 | [4840](bug-4840-an-old-pong-passes-for-a-long-round-trip.md) | low | An old pong passes for a long round trip |
+| [5207](bug-5207-unlike-declarations-sell-a-seat-twice.md) | critical | Unlike declarations sell a seat twice |
+| [5213](bug-5213-an-exclusion-leaves-half-an-atomic-entry.md) | critical | An exclusion leaves half an atomic entry |
+| [5217](bug-5217-a-read-by-key-lacks-an-entry-with-that-key.md) | critical | A read by key lacks an entry with that key |
+| [5220](bug-5220-a-quota-lands-a-paused-clients-append-late.md) | critical | A quota lands a paused client's append late |
+| [5306](bug-5306-sarama-skips-from-another-regions-offset.md) | critical | Sarama skips from another region's offset |
+| [5307](bug-5307-a-moved-streams-table-lacks-rows.md) | critical | A moved Streams table lacks rows |
+| [5310](bug-5310-an-added-region-chooses-other-primary-copies.md) | critical | An added region chooses other primary copies |
+| [5314](bug-5314-late-and-dead-members-disturb-kafkas-groups.md) | high | Late and dead members disturb Kafka's groups |
+| [5404](bug-5404-a-throttled-disk-is-given-lanes-again-and-again.md) | high | A throttled disk is given lanes again and again |
+| [5405](bug-5405-a-large-region-never-finds-its-relay.md) | high | A large region never finds its relay |
+| [5406](bug-5406-a-mended-link-is-not-taken-again.md) | medium | A mended link is not taken again |
+| [5407](bug-5407-the-first-entry-of-a-small-backlog-is-late.md) | medium | The first entry of a small backlog is late |
+| [5501](bug-5501-frozen-clients-block-others-appends.md) | high | Frozen clients block others' appends |
+| [5502](bug-5502-stalled-followers-block-http-appends.md) | high | Stalled followers block HTTP appends |
+| [5505](bug-5505-the-binary-form-ignores-limits.md) | high | The binary form ignores limits |
+| [5506](bug-5506-idle-clients-keep-a-restarted-region-down.md) | high | Idle clients keep a restarted region down |
+| [5507](bug-5507-a-large-group-never-settles-after-a-pause.md) | high | A large group never settles after a pause |
+| [5508](bug-5508-a-busy-shard-runs-out-of-idempotency-keys.md) | high | A busy shard runs out of idempotency keys |
+| [5509](bug-5509-large-appends-flood-a-region-with-resends.md) | high | Large appends flood a region with resends |
+| [5510](bug-5510-distant-kafka-clients-evict-each-others-logins.md) | high | Distant Kafka clients evict each other's logins |
+| [5601](bug-5601-go-and-java-stay-on-a-cut-off-node.md) | high | Go and Java stay on a cut-off node |
+| [5602](bug-5602-a-quota-stops-a-go-or-java-group.md) | high | A quota stops a Go or Java group |
+| [5603](bug-5603-a-go-or-java-group-does-nothing-behind-a-balancer.md) | high | A Go or Java group does nothing behind a balancer |
+| [5604](bug-5604-a-shared-session-outgrows-its-url.md) | high | A shared session outgrows its URL |
+| [5605](bug-5605-a-go-or-java-client-is-stranded-by-one-node.md) | high | A Go or Java client is stranded by one node |
+| [5606](bug-5606-an-append-quota-fails-go-and-java-appends.md) | high | An append quota fails Go and Java appends |
+| [5607](bug-5607-go-and-java-fail-on-quiet-keys-and-sick-nodes.md) | high | Go and Java fail on quiet keys and sick nodes |
+| [5608](bug-5608-closing-a-go-or-java-client-misbehaves.md) | high | Closing a Go or Java client misbehaves |
+| [5702](bug-5702-a-stopped-parent-blocks-an-added-lanes-readers.md) | high | A stopped parent blocks an added lane's readers |
+| [5703](bug-5703-an-empty-new-lane-stops-a-region.md) | high | An empty new lane stops a region |
+| [5704](bug-5704-no-alert-names-a-lane-that-is-wholly-down.md) | high | No alert names a lane that is wholly down |
+| [5705](bug-5705-two-stopped-lanes-refuse-every-http-append.md) | high | Two stopped lanes refuse every append that has no context |
+| [5904](bug-5904-a-thawed-process-makes-old-keys.md) | medium | A thawed process makes keys that are too old |
+| [5911](bug-5911-a-number-given-to-another-shard-seems-committed.md) | medium | A lost number that is given to another shard seems committed |
+| [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | A slow bucket stops the backup |
+| [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | Atomic appends overrun the reserve |
+| [5931](bug-5931-a-read-from-oldest-has-a-hole-after-a-failover.md) | critical | A read from oldest has a hole after a failover |
+| [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | An old topic's offset is taken in another region |
 
 <!-- end -->
 
