@@ -34,6 +34,8 @@ use crate::config::Tuning;
 
 /// The same on every replica at the same record. Checkpoints and catch-ups carry all of it but the
 /// bodies of the key table's runs.
+///
+/// A restore, an overrule and a handover each name every field, so that a new one needs an answer for all three.
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct LaneState {
     pub generation_history: GenerationHistory,

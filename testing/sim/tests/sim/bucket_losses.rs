@@ -1106,6 +1106,31 @@ fn readers_are_told_of_an_accepted_loss_and_all_else_goes_on() {
     }
 }
 
+/// BUG-5800. The loss reaches beyond the cut, so no record that is restored tells of its entries.
+#[test]
+fn a_restored_stream_counts_the_entries_of_an_accepted_loss_as_its_newest() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    append(&mut world, 10);
+    await_uploads(&mut world);
+    let early = objects(&world);
+    let last = append(&mut world, 10).pop().unwrap();
+    let epoch = world.acknowledged_stamp(last).unwrap().epoch();
+    await_uploads(&mut world);
+    world.hold_uploads(Lane(1));
+    append(&mut world, 10);
+    let lost = Vec::from_iter(objects(&world).into_iter().filter(|it| !early.contains(it)));
+    append(&mut world, 200);
+    lost.iter().for_each(|path| world.harm_object(path, ObjectHarm::Delete));
+    accept_losses(&mut world, EAST);
+    world.run_for(3 * SECOND);
+    let restored = world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+    assert!(restored.losses.is_empty() && restored.restore.cut()[EAST] >= epoch);
+    world.clear_filter();
+    await_uploads(&mut world);
+    let store = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap().store();
+    assert!(store.tip(STREAM).newest_entry >= epoch);
+}
+
 /// BUG-642. Only the sixteenth object says how the fifteenth ended.
 #[test]
 fn a_restored_reader_can_begin_at_the_first_entry_after_an_accepted_loss() {

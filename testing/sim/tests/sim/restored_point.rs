@@ -374,6 +374,59 @@ fn a_deletion_waits_for_the_entries_before_it_whether_its_region_is_lost_or_rest
     }
 }
 
+/// BUG-5921. The west's confirmation of the deletion is the last that the east logs.
+#[test]
+fn a_bucket_that_has_everything_needs_no_file_of_cutoffs() {
+    let mut it = start(2);
+    create(&mut it, "scratch", Retain::Forever);
+    it.world.run_for(SECOND);
+    it.run_in(EAST, async |session| session.client().delete_topic("scratch").await.unwrap());
+    it.world.run_for(3 * SECOND);
+    await_uploads(&mut it);
+    it.world.empty_bucket(EAST);
+    it.world.mark_bucket(EAST);
+    it.world.run_for(10 * SECOND);
+    await_uploads(&mut it);
+    it.world.rehearse_restore(EAST).unwrap();
+}
+
+/// BUG-5922. The east admits the deletion with the entry that follows it, and lane 0 uploads one more epoch at a time.
+#[test]
+fn a_restore_that_has_the_entry_after_a_deletion_has_the_deletion() {
+    let mut it = start(2);
+    ["audit", "quotes"].into_iter().for_each(|name| create(&mut it, name, Retain::Forever));
+    it.world.run_for(SECOND);
+    await_uploads(&mut it);
+    it.world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(1)));
+    it.run_in(WEST, async |session| {
+        session.client().delete_topic("quotes").await.unwrap();
+        let audit = session.client().topic("audit").await.unwrap();
+        session.append(audit.shard(0).unwrap(), "deleted").await.unwrap();
+    });
+    it.world.run_for(SECOND);
+    it.world.clear_filter();
+    it.world.refuse_writes(Some("/0/0/"));
+    let early = it.world.bucket().objects().clone();
+    it.world.run_for(6 * SECOND);
+    it.world.refuse_writes(None);
+    await_uploads(&mut it);
+    let backup = it.world.bucket().clone();
+    let is_late =
+        |path: &&String| path.starts_with("0-") && path.contains("/0/0/") && !early.contains_key(*path);
+    let late = Vec::from_iter(backup.objects().keys().filter(is_late).cloned());
+    let mut has_met_the_case = false;
+    for lost in late.iter().rev() {
+        backup.objects().remove(lost);
+        it.world.restore_cluster(&backup, EAST).unwrap();
+        it.await_health();
+        let found = topics(&mut it, WEST);
+        let has_entry = found["audit"].2.contains(&"deleted".into());
+        assert!(!has_entry || !found.contains_key("quotes"), "{found:?}");
+        has_met_the_case |= has_entry;
+    }
+    assert!(has_met_the_case);
+}
+
 /// BUG-3786. The trimmed entries come first in the east, and last in the west. A hold in the west ends beyond the cut.
 #[test]
 fn a_restore_moves_no_offset_of_an_entry_that_comes_before_trimmed_ones() {

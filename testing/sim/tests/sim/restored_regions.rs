@@ -97,6 +97,8 @@ fn a_stopped_regions_retention_keeps_what_only_it_has() {
     let mut world = World::healthy(shape);
     let session = world.new_session(EAST);
     append(&mut world, session, 0);
+    let other = world.new_session(CENTRAL);
+    append(&mut world, other, 0);
     world.run_for(AMPLE);
     let disks = world.back_up_region(EAST);
     for _ in 0..10 {

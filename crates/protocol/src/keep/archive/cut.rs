@@ -19,6 +19,8 @@ use crate::state::{Admission, Sources};
 pub(super) struct Cut {
     /// The newest epoch of each origin that is restored.
     pub epochs: EpochVector,
+    /// It has every admission through this epoch of the region, which may be one that it lacks the entries of.
+    pub admitted_through: Epoch,
     /// Whether admissions show it to be closed under links. If not, no entry of it may be given to a reader.
     pub is_causal: bool,
 }
@@ -54,16 +56,18 @@ impl Backup {
                     self.end(*stream).entries - self.trimmed(*stream).entries,
                 )
             });
-        let Some(stream) = cheapest else { return Ok(Cut { epochs: closed, is_causal: false }) };
+        let Some(stream) = cheapest else {
+            return Ok(Cut { epochs: closed, admitted_through: closed[region], is_causal: false });
+        };
 
         let StreamState { deps: mut cut, closed: mut closed_before, .. } = self.trimmed(stream);
-        let mut local = closed[region];
+        let mut admitted_through = Epoch(closed[region].0 + 1);
         self.scan(bucket, stream, |record, skipped| {
             // The next header depends on no less than any admission that is lost.
             let header = record.stream_state();
             if skipped.is_some() || has_lost_admissions(&record) {
                 if !is_whole_at(header) {
-                    local = local.min(closed_before);
+                    admitted_through = admitted_through.min(closed_before);
                     return Ok(false);
                 }
                 cut.merge(&header.deps);
@@ -71,16 +75,15 @@ impl Backup {
             closed_before = header.closed;
             for admission in admissions_in(&record) {
                 if !is_whole(&admission) {
-                    local = local.min(Epoch(admission.epoch.0 - 1));
+                    admitted_through = admitted_through.min(Epoch(admission.epoch.0 - 1));
                     return Ok(false);
                 }
                 cut.merge(&admission.deps);
             }
             Ok(true)
         })?;
-        assert!(local <= closed[region], "O5: the cut has an epoch that some lane has not closed");
-        cut[region] = local;
-        Ok(Cut { epochs: cut, is_causal: true })
+        cut[region] = admitted_through.min(closed[region]);
+        Ok(Cut { epochs: cut, admitted_through, is_causal: true })
     }
 
     /// For each origin, the newest epoch that every lane has closed.

@@ -302,7 +302,7 @@ impl Backup {
     pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
         let found = self.cut(bucket)?;
         let (cut, overtaking) = (found.epochs, self.overtaking(&found));
-        let mut rewound = rewind(bucket, self.folder, self.layout.epoch_lane(), &mut self.manifests, &cut)?;
+        let mut rewound = rewind(bucket, self.folder, self.layout.epoch_lane(), &mut self.manifests, &found)?;
         match overtaking {
             // The files of `cutoffs` expire with the entries that they are about.
             Overtaking::Expired => {}
@@ -408,7 +408,7 @@ impl Restore {
                 let old = self.backup.archive(stream);
                 let end = ArchiveReader::new(self.backup.folder, stream, old.clone())
                     .bound_of_lost(source, next - 1)?;
-                copier.skip(skipped, &old, end.unwrap_or(*record.stream_state()))?;
+                copier.skip(skipped, &old, end.unwrap_or(*record.stream_state()), cut)?;
             }
             // A bundle may begin in the object before, and have tombstones for entries that that one has.
             let record = record.tail_from(next).expect("a scan goes forward");
@@ -591,7 +591,38 @@ impl Restore {
             restore_points: (streams.iter().filter(|(stream, _)| stream.lane == local.lane))
                 .map(|(stream, it)| (stream.origin, it.points.clone()))
                 .collect(),
-            ..LaneState::default()
+            // These are filled in below, or by `seed`.
+            totals: Default::default(),
+            admissions: Default::default(),
+            settings: Default::default(),
+            erasures: Default::default(),
+            // Named writers begin anew, and no atomic append is under way.
+            dedup: Default::default(),
+            numberings: Default::default(),
+            agreements: Default::default(),
+            shared: Default::default(),
+            // The lane asks the epoch lane about its topics.
+            shard_counts: Default::default(),
+            deleted_shards: 0,
+            raised_topics: Default::default(),
+            // These are about the old cluster's logs.
+            entry_times: Default::default(),
+            successions: Default::default(),
+            commits: Default::default(),
+            doubts_keys: false,
+            lost_copies: None,
+            is_handed_over: false,
+            // These are about the old bucket.
+            lost_in_bucket: Default::default(),
+            is_bucket_new: false,
+            swept: Default::default(),
+            unscrubbed: Default::default(),
+            undo: Default::default(),
+            backup_lag_ms: 0,
+            reclaims: Default::default(),
+            // Nothing reads these.
+            rival_topics: Default::default(),
+            overrule_places: Vec::new(),
         };
         for (stream, restored) in streams.iter().filter(|(stream, _)| stream.lane == local.lane) {
             state.totals.apply(stream.origin, restored.totals.clone());
@@ -695,11 +726,18 @@ impl Copier<'_> {
         if self.waiting_bytes >= MAX_OBJECT_BYTES { self.flush() } else { Ok(()) }
     }
 
-    /// Leaves room for lost records. Any shard of the old archive may have had entries there, up to `end`.
-    fn skip(&mut self, lost: RangeInclusive<u64>, old: &Archive, end: StreamState) -> io::Result<()> {
+    /// Leaves room for lost records. Any shard of the old archive may have had entries there, up to `end` or the cut.
+    fn skip(
+        &mut self,
+        lost: RangeInclusive<u64>,
+        old: &Archive,
+        end: StreamState,
+        cut: Epoch,
+    ) -> io::Result<()> {
         self.flush()?;
         self.totals.skip_to(end.clock);
         self.last.position.index += lost.end() + 1 - lost.start();
+        self.last.newest_entry = self.last.newest_entry.max(end.newest_entry.min(cut));
         let newest = || old.newest_entries().map(|(shard, stamp)| (shard, stamp.min(end.clock)));
         self.archive.skip(self.first..=self.last.position.index, end, newest());
         for (shard, stamp) in newest().filter(|(shard, _)| !shard.is_reserved()) {

@@ -19,8 +19,9 @@ use sennit_wire::{
     Wire,
 };
 
+use super::cut::Cut;
 use super::{CutoffsFile, LaneManifest};
-use crate::state::{Catalogue, ErasureChange, Erasures, RetentionChange, RetentionState, Undo};
+use crate::state::{Catalogue, ErasureChange, Erasures, RetentionChange, RetentionState, Undo, bit};
 
 /// What came of rewinding a backup.
 #[derive(Clone, Default)]
@@ -44,11 +45,17 @@ pub(super) fn rewind(
     folder: RegionFolder,
     epoch_lane: Lane,
     manifests: &mut [LaneManifest],
-    cut: &EpochVector,
+    cut: &Cut,
 ) -> io::Result<Rewound> {
     let mut lanes = BTreeMap::from_iter((0..).map(Lane).zip(manifests));
     let region = lanes.remove(&epoch_lane).expect("a backup has every lane");
-    let mut rewinder = Rewinder { bucket, folder, cut, rewound: Rewound::default() };
+    let mut rewinder = Rewinder {
+        bucket,
+        folder,
+        cut: &cut.epochs,
+        admitted_through: cut.admitted_through,
+        rewound: Rewound::default(),
+    };
     let steps = rewinder.steps_after_cut(epoch_lane, region)?;
     let mut shortened = rewinder.rewind_region(region, steps);
     let is_whole = rewinder.rewound.lacking.is_empty();
@@ -121,6 +128,7 @@ struct Rewinder<'a> {
     bucket: &'a dyn Bucket,
     folder: RegionFolder,
     cut: &'a EpochVector,
+    admitted_through: Epoch,
     rewound: Rewound,
 }
 
@@ -130,7 +138,7 @@ impl Rewinder<'_> {
     }
 
     /// Newest first. If the bucket lacks one, the lane is noted as lacking, and earlier ones are left out.
-    fn steps_after_cut(&mut self, lane: Lane, manifest: &LaneManifest) -> io::Result<Vec<Undo>> {
+    fn steps_after_cut(&mut self, lane: Lane, manifest: &LaneManifest) -> io::Result<Vec<(Epoch, Undo)>> {
         self.rewound.is_undated |= manifest.undo_end.is_none();
         let (mut unread, mut steps) = (manifest.undo_end.unwrap_or_default(), Vec::new());
         let last_epoch = self.last_epoch();
@@ -142,7 +150,7 @@ impl Rewinder<'_> {
             if (file.start.count + 1..=file.end().count).contains(&unread.count) {
                 file.steps.truncate((unread.count - file.start.count) as usize);
                 let later = file.steps.into_iter().rev().filter(|(epoch, _)| *epoch > last_epoch);
-                steps.extend(later.map(|(_, step)| step));
+                steps.extend(later);
                 unread = file.start;
             }
             if unread.newest <= last_epoch {
@@ -153,11 +161,21 @@ impl Rewinder<'_> {
         Ok(steps)
     }
 
-    fn rewind_region(&mut self, manifest: &mut LaneManifest, steps: Vec<Undo>) -> Shortened {
+    fn rewind_region(&mut self, manifest: &mut LaneManifest, steps: Vec<(Epoch, Undo)>) -> Shortened {
         let (newest, mut shortened) = (manifest.catalogue.topics.clone(), Shortened::default());
-        for step in steps {
+        let mut deleted_inside = BTreeSet::new();
+        for (epoch, step) in steps {
             match step {
                 Undo::Topic { id, before, is_shortened } => {
+                    // K7: another region's deletion is dated with the epoch of the admission that brings it.
+                    let after = manifest.catalogue.topics.get(&id).map_or(0, |it| it.deleted_by);
+                    let deleters = after & !before.as_ref().map_or(0, |it| it.deleted_by);
+                    if epoch <= self.admitted_through && deleters & !bit(self.folder.region) != 0 {
+                        deleted_inside.insert(id);
+                    }
+                    if deleted_inside.contains(&id) {
+                        continue;
+                    }
                     manifest.catalogue.topics.remove(&id);
                     manifest.catalogue.topics.extend(before.map(|before| (id, *before)));
                     shortened.topics.extend(is_shortened.then_some(id));
@@ -190,7 +208,7 @@ impl Rewinder<'_> {
         let steps = self.steps_after_cut(lane, manifest)?;
         let (newest, retention) = (manifest.retention.cutoffs.clone(), &mut manifest.retention);
         let mut expiry = Default::default();
-        for step in steps {
+        for (_, step) in steps {
             match step {
                 Undo::Trim(origin, shards) => {
                     shards.into_iter().for_each(|(shard, stamp)| lower(retention, origin, shard, stamp))

@@ -137,11 +137,57 @@ fn page_for(
     has_moved: impl Fn(Shard) -> bool,
 ) -> HandoverPage {
     use {HandoverPlace as Place, HandoverRows as Rows};
+    let LaneState {
+        // The pages have these.
+        dedup,
+        producers,
+        tags,
+        // The last page tells the child of the topics.
+        shard_counts: _,
+        deleted_shards: _,
+        raised_topics: _,
+        // These stay with the parent, which still answers for them.
+        keys: _,
+        numberings: _,
+        agreements: _,
+        shared: _,
+        totals: _,
+        retention: _,
+        restore_points: _,
+        doubts_keys: _,
+        lost_copies: _,
+        // The child has its own, from its log or the epoch lane.
+        generation_history: _,
+        admissions: _,
+        region_uuid: _,
+        entry_times: _,
+        successions: _,
+        commits: _,
+        splits: _,
+        is_handed_over: _,
+        // It has its own part of the bucket too.
+        archives: _,
+        lost_in_bucket: _,
+        swept: _,
+        unscrubbed: _,
+        undo: _,
+        backup_lag_ms: _,
+        reclaims: _,
+        // Only the epoch lane has these, and it never splits.
+        catalogue: _,
+        settings: _,
+        name_owners: _,
+        erasures: _,
+        is_bucket_new: _,
+        // Nothing reads these.
+        rival_topics: _,
+        overrule_places: _,
+    } = state;
     let mut place = query.place;
     loop {
         let (rows, next) = match place {
             Place::Writers(after) => {
-                let rows = state.dedup.fences_after(after, limit);
+                let rows = dedup.fences_after(after, limit);
                 (
                     rows.last()
                         .map(|last| Place::Writers(Some(last.name)))
@@ -150,14 +196,14 @@ fn page_for(
                 )
             }
             Place::Producers(after) => {
-                let rows = state.producers.rows_after(after, limit, &has_moved);
+                let rows = producers.rows_after(after, limit, &has_moved);
                 (
                     rows.last_key().map(|last| (Rows::Producers(rows), Place::Producers(Some(last)))),
                     Place::Tags(None),
                 )
             }
             Place::Tags(after) => {
-                let rows = state.tags.newest_after(after, limit, &has_moved);
+                let rows = tags.newest_after(after, limit, &has_moved);
                 (
                     rows.last().copied().map(|(last, _)| (Rows::Tags(rows), Place::Tags(Some(last)))),
                     Place::ForgottenTags(None),
@@ -172,10 +218,9 @@ fn page_for(
                     Place::Last,
                 )
             }
-            Place::Last => (
-                Some((Rows::Last(state.producers.forgotten(), super::topics::known_topics(state)), place)),
-                place,
-            ),
+            Place::Last => {
+                (Some((Rows::Last(producers.forgotten(), super::topics::known_topics(state)), place)), place)
+            }
         };
         match rows {
             Some((rows, next)) => return HandoverPage { query, rows, next },

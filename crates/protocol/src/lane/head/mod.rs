@@ -18,6 +18,7 @@ mod key_clock;
 mod lending;
 mod lost_copies;
 mod lost_keys;
+mod overrule;
 mod pipeline;
 mod progress;
 mod read_index;
@@ -44,7 +45,7 @@ use self::wanted_clock::WantedClock;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::lane::atomic::{Coordinator, Locking, Outbox, Participant, TagQueue};
-use crate::lane::log::{Log, OnCommit, PendingAppend, RecordBuilder, RegionAction, doubt_catalogue};
+use crate::lane::log::{Log, OnCommit, PendingAppend, RecordBuilder, RegionAction};
 use crate::messages::{
     Ack, AtomicMessage, AtomicMessages, ClockUpdate, ConnectionId, HeadMessage, LaneProgress, LogStatus,
     ToCoordinator, ToParticipant,
@@ -125,14 +126,7 @@ impl Head {
         }
         let is_epoch_lane = lane == ctx.setup.layout.epoch_lane();
         if placement.overruled {
-            builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
-            builder.change(ctx, Change::InterruptWriters);
-            builder.change(ctx, Change::DoubtKeys);
-            builder.change(ctx, Change::DoubtUndatedKeys);
-            lost_keys::forget_if_known(ctx, &mut builder);
-        }
-        if placement.overruled && is_epoch_lane {
-            doubt_catalogue(ctx, &mut builder);
+            overrule::doubt_state(ctx, &mut builder);
         }
         if may_lack_records && !is_epoch_lane {
             lost_copies::mark(ctx, &mut builder);
