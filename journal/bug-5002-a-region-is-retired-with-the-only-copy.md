@@ -10,9 +10,10 @@
 
 - One check says whether a region has all that it keeps (`client/src/status/copies.rs`): every lane serves, the bucket has just been checked and lacks nothing, and a node with a complete and confirmed range map finds every range on a running node. `retire` asks it of every survivor, before it stops appends and again before it retires. `drain` and `forget` use it too (BUG-5003).
 - For each stream, some survivor must have dropped no more than the leaving region (`retirement/kept.rs`). Equal retentions never drop at the same moment, so a survivor is excused if its present retention has passed those entries, and is no shorter. Comparing the settings alone would pass an operator who lengthens the survivor's retention after the refusal.
+- An independent test of that found a topic whose longer retention had reached one region late. So for each topic whose retention has ever changed, `retire` reads the oldest entry that is to stay, and asks the survivors for it (`retirement/topics.rs`). Comparing cutoffs would refuse needlessly, since each region's differ where no entry lies between them.
 - A new region takes over the trim of whichever living region has dropped least, as it did for a retired origin. That deletes the special case for living origins, and its timer.
 
-Explicit trims are not compared: the application has said that it needs those entries no more, and reports would need a row for each shard. An object that a survivor's bucket has lost unnoticed is not seen until its scrub.
+Explicit trims are not compared, but for those topics: the application has said that it needs those entries no more, and reports would need a row for each shard. An object that a survivor's bucket has lost unnoticed is not seen until its scrub.
 
 | With | It does this |
 |---|---|
@@ -24,5 +25,5 @@ Explicit trims are not compared: the application has said that it needs those en
 
 **Cost.** `retire` waits out its timeout before it refuses, and refuses while a survivor's bucket is down. Reports have three more fields.
 
-**Tests.** The three scripts of BUG-5002 in `retirement.rs`, `a_new_region_gets_from_a_third_what_the_origins_retention_has_dropped`, and the mutants 5002.
+**Tests.** The four scripts of BUG-5002 in `retirement.rs`, `a_new_region_gets_from_a_third_what_the_origins_retention_has_dropped`, and the mutants 5002.
 The last replaces a script of BUG-3155 whose hole no longer arises. Its sibling, with trims of shards, still shows that `oldest` fails at a hole.

@@ -167,7 +167,7 @@ impl HearFromRegions {
         for origin in self.awaited(view) {
             let is_heard = match self.retired.contains(&origin) {
                 true => self.has_all_of_retired(origin, reports, view),
-                false => self.is_heard(origin, reports, view),
+                false => is_unlisted(reports, view, origin) || self.is_heard(origin, reports, view),
             };
             self.heard.extend(is_heard.then_some(origin));
         }
@@ -232,6 +232,12 @@ fn is_admitted(reports: &[Report], view: &View, origin: Origin, epoch: Epoch) ->
 
 pub(crate) fn is_retired(reports: &[Report], origin: Origin) -> bool {
     reports.iter().flat_map(|it| &it.regions).any(|region| region.origin == origin && region.retired)
+}
+
+/// Whether a region that the client has heard of was taken out of the cluster file, without ever being founded.
+fn is_unlisted(reports: &[Report], view: &View, origin: Origin) -> bool {
+    let is_unknown = |it: &Report| it.routes.regions.len() <= origin.0.into() && !it.lacks_region;
+    is_every_lane_serving(reports, view) && reports.iter().all(is_unknown)
 }
 
 fn is_every_lane_serving(reports: &[Report], view: &View) -> bool {

@@ -48,6 +48,10 @@ impl Topic {
         self.listing.definition.shards
     }
 
+    pub(crate) fn has_changed_retention(&self) -> bool {
+        self.listing.definition.retention.revision() > 1
+    }
+
     /// How long it keeps its entries, as of when it was looked up.
     pub fn retain(&self) -> Retain {
         self.listing.definition.retain()

@@ -54,10 +54,13 @@ pub(super) fn kept_only_by(region: Origin, leaving: &[Report], survivors: &[&[Re
 /// Whether the survivor's present retention has passed the stamp, and keeps no less than the leaving region's.
 fn is_due(origin: Origin, stamp: Stamp, survivor: &[Report], leaving: &[Report]) -> bool {
     let limits = |region: &[Report]| {
-        let newest = region.iter().map(|it| &it.settings).max_by_key(|it| it.revision).cloned();
-        let RegionSettings { retain_age_ms, retain_bytes, .. } = newest.unwrap_or_default();
+        let RegionSettings { retain_age_ms, retain_bytes, .. } = newest_settings(region);
         [retain_age_ms, retain_bytes].map(|limit| limit.unwrap_or(u64::MAX))
     };
     limits(survivor).into_iter().zip(limits(leaving)).all(|(theirs, own)| theirs >= own)
         && survivor.iter().any(|it| it.has_retain_bytes || it.age_horizon[origin] >= stamp)
+}
+
+pub(super) fn newest_settings(region: &[Report]) -> RegionSettings {
+    region.iter().map(|it| &it.settings).max_by_key(|it| it.revision).cloned().unwrap_or_default()
 }

@@ -14,6 +14,7 @@
 //! The reports show how far this has got, so a second run takes up where the first was cut short. See journal/220.
 
 mod kept;
+mod topics;
 
 use std::time::{Duration, SystemTime};
 
@@ -23,7 +24,8 @@ use sennit_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use self::kept::kept_only_by;
+use self::kept::{kept_only_by, newest_settings};
+pub use self::topics::doubt_of_topics;
 use crate::machine::{GatherReports, RunAdminCommand, region_name};
 use crate::status::RegionReports;
 use crate::{Client, OrderError, RetireError};
@@ -72,7 +74,25 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
     loop {
         let reports = join_all(leaving.cluster().origins().map(&ask)).await;
         let reports = reports.into_iter().collect::<Result<Vec<_>, RetireError>>()?;
-        match retirement.decide(began.elapsed(), &reports)? {
+        let mut step = retirement.decide(began.elapsed(), &reports)?;
+        if matches!(
+            (&step, loss),
+            (Step::StopAppends, Loss::Refuse) | (Step::Retire { outcome: Retired::Drained, .. }, _)
+        ) {
+            let survey = Survey::new(leaving.cluster(), region, &reports);
+            let staying = Vec::from_iter(survey.staying());
+            let doubt = doubt_of_topics(leaving, &newest_settings(survey.of(region)), &staying).await;
+            match (doubt, &mut step) {
+                (None, _) => {}
+                (Some(_), Step::Retire { outcome, .. }) if loss == Loss::Accept => {
+                    *outcome = Retired::WithOnlyCopies
+                }
+                (Some(reason), _) => {
+                    return Err(RetireError::OnlyCopy { region: leaving.region_name(region), reason });
+                }
+            }
+        }
+        match step {
             Step::Wait => sleep(POLL_INTERVAL).await,
             Step::StopAppends => match order(region, AdminCommand::StopAppends).await {
                 // What is left of a destroyed region may be too few nodes to commit any order.
@@ -157,7 +177,7 @@ impl Retirement {
         let region = region_name(&self.cluster, self.region);
         check_name(&self.cluster, self.region, reports.iter().flatten())?;
         let finish = |outcome| Ok(Step::Retire { survivors: survey.survivors.clone(), outcome });
-        if !survey.has_successor() && (self.loss == Loss::Refuse || survey.survivors.is_empty()) {
+        if survey.staying().next().is_none() && (self.loss == Loss::Refuse || survey.survivors.is_empty()) {
             return Err(RetireError::LastRegion { region });
         } else if survey.survivors_views().any(|it| it.retired) {
             return finish(Retired::Earlier);
@@ -248,9 +268,9 @@ impl<'a> Survey<'a> {
         self.of(region).iter().any(|it| it.controller.is_retiring)
     }
 
-    /// Whether some other region is there to stay.
-    fn has_successor(&self) -> bool {
-        self.survivors.iter().any(|it| !self.is_retiring(*it))
+    /// The survivors that are not being retired too.
+    fn staying(&self) -> impl Iterator<Item = Origin> {
+        self.survivors.iter().copied().filter(|it| !self.is_retiring(*it))
     }
 
     /// Why the region cannot be drained, if it cannot.
@@ -288,7 +308,7 @@ impl<'a> Survey<'a> {
         if let Some(doubt) = self.survivors.iter().find_map(doubt_of) {
             return Some(doubt.to_string());
         }
-        let staying = self.survivors.iter().filter(|it| !self.is_retiring(**it)).map(|it| self.of(*it));
+        let staying = self.staying().map(|it| self.of(it));
         let origin = kept_only_by(self.region, self.of(self.region), &Vec::from_iter(staying))?;
         Some(format!(
             "it keeps older entries from {} than any other region does. A region that is added with as long a retention \

@@ -165,6 +165,7 @@ fn retention_goes_on_once_a_region_that_was_never_founded_is_undone() {
         })
     };
     topics_in(&mut world, EAST, true);
+    let lasting = world.new_process(EAST);
     world.nodes_of(EAST).into_iter().for_each(|node| world.introduce_unfounded_region(node));
     append(&mut world);
     for node in world.nodes_of(EAST) {
@@ -172,6 +173,12 @@ fn retention_goes_on_once_a_region_that_was_never_founded_is_undone() {
         world.start(node);
         world.run_for(2 * SECOND);
     }
+    let client = lasting.client();
+    assert_eq!(client.region_count(), 2);
+    world.block_on(&lasting, async move {
+        client.create_topic("scratch", 1).await.unwrap();
+        client.delete_topic("scratch").await.unwrap();
+    });
     expire(&mut world, EAST);
     let new = add_region(&mut world, None);
     assert_eq!(topics_in(&mut world, new, false), 1);

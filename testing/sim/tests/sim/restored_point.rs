@@ -399,7 +399,7 @@ fn a_restore_that_has_the_entry_after_a_deletion_has_the_deletion() {
     await_uploads(&mut it);
     it.world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(1)));
     it.run_in(WEST, async |session| {
-        session.client().delete_topic("quotes").await.unwrap();
+        session.client().force_delete_topic("quotes").await.unwrap();
         let audit = session.client().topic("audit").await.unwrap();
         session.append(audit.shard(0).unwrap(), "deleted").await.unwrap();
     });

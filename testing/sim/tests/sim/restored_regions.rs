@@ -109,9 +109,15 @@ fn a_stopped_regions_retention_keeps_what_only_it_has() {
     world.run_for(AMPLE);
     let only_here = outgrow(&mut world, EAST);
     world.run_for(AMPLE);
+    let trimmed = |world: &World| {
+        let own = reports(world, EAST).into_iter().flat_map(|it| it.replicas).flat_map(|it| it.trimmed);
+        own.filter(|(origin, _)| *origin == EAST).map(|(_, last)| last.entries).sum::<u64>()
+    };
+    let before = trimmed(&world);
     world.mend_all();
     world.run_for(2 * AMPLE);
     assert!(has_stopped(&world, EAST));
+    assert_eq!(trimmed(&world), before);
     let session = world.new_session(EAST);
     let reader = world.read(session, &SHARDS, Start::Remains, Until::Forever);
     world.run_for(AMPLE);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::retirement::{Retirement, Step};
+use sennit::retirement::{Retirement, Step, doubt_of_topics};
 use sennit::{AppendError, Loss, Outage, Refused, Retain, RetireError, Retired};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{AppendId, Death, Fate, Party, Shape, World};
@@ -338,4 +338,38 @@ fn a_region_is_not_retired_while_a_survivors_bucket_is_emptied() {
     world.mark_bucket(EAST);
     world.await_health();
     assert_eq!(retire(&mut world, CENTRAL, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
+}
+
+/// BUG-5002. East goes by the old retention until the heal.
+#[test]
+fn a_region_that_alone_has_heard_of_a_longer_retention_in_time_has_the_only_copy() {
+    for (is_split, first) in
+        [(true, Retain::For(4 * SECOND)), (true, Retain::Default), (false, Retain::Default)]
+    {
+        let mut shape = Shape::plain(2);
+        shape.storage.retain_age = Some(4 * SECOND);
+        let mut world = World::healthy(shape);
+        let central = world.new_process(CENTRAL);
+        world.let_reach(&central, EAST);
+        let leaving = central.client();
+        let session = leaving.session();
+        world.block_on(&central, async move {
+            let topic = session.client().create_topic_with("orders", 1, first).await.unwrap();
+            session.append(&topic, "order").await.unwrap();
+        });
+        world.run_for(SECOND);
+        if is_split {
+            world.isolate(CENTRAL);
+        }
+        let client = leaving.clone();
+        world.spawn(&central, async move { drop(client.set_retention("orders", Retain::Forever).await) });
+        world.run_for(10 * SECOND);
+        world.mend_all();
+        world.run_for(3 * SECOND);
+        let doubt = world
+            .block_on(&central, async move { doubt_of_topics(&leaving, &Default::default(), &[EAST]).await });
+        let expected =
+            is_split.then_some("it keeps older entries of orders than any other region in reach does");
+        assert_eq!(doubt.as_deref(), expected, "{first:?}");
+    }
 }
