@@ -182,6 +182,10 @@ pub enum BadConditions {
         "the topic is lax, so a key's entries may be on any shard; guard by key only on a topic with strict keys"
     )]
     LaxKeys,
+    #[error(
+        "a Kafka producer has lately placed keys by the topic's count from before a raise, so a guard could miss its records; try again in up to ten minutes"
+    )]
+    LooseKeys,
     #[error("a tag cannot be empty")]
     EmptyTag,
     #[error("a guard needs a bookmark, to say since when its tag must be unchanged")]
@@ -232,6 +236,7 @@ impl Refused {
             self,
             Self::NeverSent(_)
                 | Self::NotYetHere
+                | Self::BadConditions(BadConditions::LooseKeys)
                 | Self::Because(
                     Refusal::DiskFull
                         | Refusal::TooManyKeys

@@ -252,9 +252,11 @@ impl From<AppendError> for Problem {
     fn from(error: AppendError) -> Self {
         match error {
             AppendError::Refused(Refused::Because(refusal)) => refusal.into(),
-            AppendError::Refused(why @ (Refused::NeverSent(_) | Refused::Outage(_))) => {
-                Self { retryable: error.is_retryable(), ..Self::unavailable(why) }
-            }
+            AppendError::Refused(
+                why @ (Refused::NeverSent(_)
+                | Refused::Outage(_)
+                | Refused::BadConditions(sennit::BadConditions::LooseKeys)),
+            ) => Self { retryable: error.is_retryable(), ..Self::unavailable(why) },
             AppendError::Refused(why @ Refused::NotYetHere) => {
                 Self { retryable: true, ..Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_yet_here", why) }
             }

@@ -222,6 +222,16 @@ impl Topic {
         self.own_raises().next_back()
     }
 
+    /// Whether the lookup's region takes keys on their former shards, in a loose period.
+    pub(crate) fn is_loose(&self) -> bool {
+        self.listing.definition.loose_periods_in(self.origin).any(|(_, period)| period.ended.is_none())
+    }
+
+    /// The last of [the boundaries](Self::boundaries) in the lookup's region.
+    pub(crate) fn last_boundary(&self) -> Option<Raise> {
+        self.boundaries().filter(|it| it.origin == self.origin).max_by_key(|it| it.epoch)
+    }
+
     /// Like [`Self::key_stride`], for only the entries after a place.
     pub(crate) fn key_stride_after(&self, place: &PerOrigin<Stamp>, origins: u8) -> u32 {
         let stride_in = |origin| {

@@ -959,3 +959,40 @@ fn a_reader_skips_nothing_when_a_raise_meets_a_deletion() {
     assert_eq!(got, Vec::from_iter(0..got.len() as u64));
     assert!(matches!(shop.wait(&ending), sennit::ReadError::Deleted(_)));
 }
+
+/// BUG-5860.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn no_guard_by_key_passes_a_record_that_a_gateway_placed_by_an_older_count() {
+    let mut shop = Shop::open(0);
+    shop.raise(EAST, 8);
+    let guard_all = async |client: Client, read: sennit::Bookmark| {
+        let (topic, mut outcomes) = (client.topic("orders").await.unwrap(), Vec::new());
+        for number in 0..KEYS {
+            let guard = Conditions::new().tag(key(number)).unless_changed(&read);
+            outcomes.push(client.session().append_if([&topic], entry(number), &guard).await);
+        }
+        outcomes
+    };
+    let end = async |client: Client, _| {
+        let topic = client.topic("orders").await.unwrap();
+        client.session().read([&topic], Start::End, Until::End).await.unwrap().bookmark()
+    };
+    let before = shop.run(EAST, end);
+    shop.run(EAST, async |client, _| {
+        let topic = client.topic("orders").await.unwrap();
+        for number in 0..KEYS {
+            client.session().append_run(placed_by(&topic, 2, number)).await.unwrap();
+        }
+    });
+    let read = before.clone();
+    let refused = Err(AppendError::Refused(Refused::BadConditions(BadConditions::LooseKeys)));
+    assert!(
+        shop.run(EAST, async move |client, _| guard_all(client, read).await).iter().all(|it| *it == refused)
+    );
+    shop.world.run_for(Duration::from_secs(610));
+    let late = shop.run(EAST, async move |client, _| guard_all(client, before).await);
+    assert!(late.iter().all(|it| it.is_err_and(|error| error.conflict().is_some())), "{late:?}");
+    let after = shop.run(EAST, end);
+    assert!(shop.run(EAST, async move |client, _| guard_all(client, after).await).iter().all(Result::is_ok));
+}

@@ -316,9 +316,14 @@ impl Conditions {
         for to in to {
             let Some(topic) = topics.raised(to.shard) else { continue };
             let key = split_payload(payload).ok().and_then(|(metadata, _)| Decoded::new(metadata).key);
+            let chooser = to.hash.map_or(Chooser::Caller(key), |_| Chooser::Key);
+            // A9: a key counts only on the shard that its entry goes to, and a guard is only on its key's present one.
+            if topic.is_loose() && topic.has_strict_keys() && self.guards_by_key(topic.id(), chooser) {
+                return Err(BadConditions::LooseKeys);
+            }
             // A group's commit guards only its own log, wherever its result goes.
             if !self.tags.is_empty() || self.guards_by_key(topic.id(), Chooser::Key) {
-                self.check_counts(topic, shards, to.hash.map_or(Chooser::Caller(key), |_| Chooser::Key))?;
+                self.check_counts(topic, shards, chooser)?;
                 self.check_names_meet(topic, shards)?;
             }
         }
@@ -363,14 +368,14 @@ impl Conditions {
         Ok(())
     }
 
-    /// K4: a key's tags stay behind when it moves, so a guard's reader must have passed the raise. If it has not, this is
-    /// the stamp that it must reach.
+    /// K4: a key's tags stay behind when it moves, so a guard's reader must have passed the raise, and the end of any
+    /// loose period. If it has not, this is the stamp that it must reach.
     pub(super) fn unread_raise(&self, topics: &KnownTopics, shards: &[Shard]) -> Option<Stamp> {
         shards.iter().filter_map(|shard| self.unread_raise_of(topics.raised(*shard)?, &[*shard])).max()
     }
 
     fn unread_raise_of(&self, topic: &Topic, shards: &[Shard]) -> Option<Stamp> {
-        let (raise, bookmark) = (topic.last_raise()?, self.bookmark.as_ref()?);
+        let (raise, bookmark) = (topic.last_boundary()?, self.bookmark.as_ref()?);
         let classes =
             shards.iter().filter(|it| it.topic() == Some(topic.id())).flat_map(|it| topic.key_class(*it));
         let mut places = classes.filter_map(|shard| bookmark.place_on(shard, raise.origin));
