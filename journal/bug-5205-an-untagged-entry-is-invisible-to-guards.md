@@ -25,4 +25,12 @@ A batch waits only for a reservation in its own region. If that reservation's co
 
 **Cost.** After a failover, each guard in flight on a topic is stale once if its shard has an entry that it has not read. An untagged atomic append to a guarded shard costs what a tagged one does, and each coordinator's first costs another round. Such an entry may name 256 keys.
 
+A development build on four shared cores took 300,000 entries of 100 bytes from Python, each with a key of its own, on a plain shard and a guarded one of the same lane, in turn. The machine was busy, and more so in the last two rounds.
+The first two suggest 2 to 3 µs more for each entry in that build. No release build has been timed.
+
+| Nodes' CPU for each entry | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Plain | 20.6 µs | 18.9 | 33.3 | 26.2 |
+| Guarded | 22.8 µs | 22.2 | 28.2 | 33.6 |
+
 **Test.** `guarded_keys`, whose storm checks promise 11 for keys through crashes and growth, and [`sdk/an_untagged_entry_lets_an_update_overdraw.py`](../testing/reproductions/sdk/an_untagged_entry_lets_an_update_overdraw.py).
