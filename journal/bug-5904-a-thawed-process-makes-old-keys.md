@@ -16,6 +16,6 @@
 
 **What is left.** `new_key` is not async, and on a runtime of one thread nothing would carry its request. Making it async would break every program that uses keys. A date that is guessed from the elapsed time could lie ahead of the region's clock, and every attempt must be stamped above its key's date.
 
-**Cost.** One round trip after a freeze, during which an asyncio loop is blocked too. In an outage that one call waits 5 s, and then goes by the old stamp.
+**Cost.** One round trip after a freeze, during which an asyncio loop is blocked too. Python's other threads go on, since every `new_key` releases the GIL. In an outage that one call waits 5 s, and then goes by the old stamp.
 
-**Test.** [`sdk/a_thawed_process_makes_keys_that_are_too_old.py`](../testing/reproductions/sdk/a_thawed_process_makes_keys_that_are_too_old.py), and [`sdk/a_thawed_runtime_of_one_thread_makes_old_keys.py`](../testing/reproductions/sdk/a_thawed_runtime_of_one_thread_makes_old_keys.py), listed as `open`.
+**Test.** `test_sharing.py` for the GIL, [`sdk/a_thawed_process_makes_keys_that_are_too_old.py`](../testing/reproductions/sdk/a_thawed_process_makes_keys_that_are_too_old.py), and [`sdk/a_thawed_runtime_of_one_thread_makes_old_keys.py`](../testing/reproductions/sdk/a_thawed_runtime_of_one_thread_makes_old_keys.py), listed as `open`.

@@ -6,8 +6,8 @@
 
 **Cause.** Python runs a handler inside the blocked call, whose future holds the machine's lock. It lets go only when it is polled, which only that thread does.
 
-**Fix.** While a handler's own call waits, it also polls the calls that its thread was interrupted in, and keeps their outputs for them. That covers every lock and queue, the session's of BUG-5901 among them. A refusal would have left no way to save on SIGTERM but a flag. Nothing changes between the client and the cluster.
+**Fix.** While a handler's own call waits, it also polls the calls that its thread was interrupted in, other than reads (BUG-5912), and keeps their outputs for them. That covers every lock and queue, the session's of BUG-5901 among them. A refusal would have left no way to save on SIGTERM but a flag. Nothing changes between the client and the cluster.
 
-**Cost.** The interrupted call can finish during a handler that calls the SDK. If the handler then raises, that is as if the signal had come just after the call, which reads already allow for.
+**Cost.** The interrupted call can finish during a handler that calls the SDK. If the handler then raises, that is as if the signal had come just after the call.
 
 **Test.** `test_sharing.py`, and [`sdk/a_signal_handler_deadlocks_a_state_machine.py`](../testing/reproductions/sdk/a_signal_handler_deadlocks_a_state_machine.py).

@@ -142,7 +142,7 @@ class Writer:
         return self._native.next_number()
 
     def was_committed(self, number: int, shards: Shards) -> bool:
-        """Whether the append that was first given this number and these shards was committed before this opening.
+        """Whether the append that was last given this number and these shards was committed before this opening.
 
         Raises WriterError if that cannot be known: another token or region owns the name, the cluster has been
         restored, or the number is too old.

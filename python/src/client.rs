@@ -54,8 +54,9 @@ impl Client {
         self.0.cluster().shards
     }
 
-    fn new_key(&self) -> PyResult<String> {
-        self.1.check().map(|()| self.0.new_key().to_string())
+    /// It can block after a freeze, so it lets other threads run.
+    fn new_key(&self, py: Python<'_>) -> PyResult<String> {
+        self.1.check().map(|()| py.detach(|| self.0.new_key()).to_string())
     }
 
     fn session(&self) -> Session {

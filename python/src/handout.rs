@@ -16,12 +16,12 @@ pub struct Reads(AtomicU64);
 
 impl Reads {
     pub fn number(&self, mut task: Task) -> Task {
-        task.read = self.0.fetch_add(1, Relaxed) + 1;
+        task.number = self.0.fetch_add(1, Relaxed) + 1;
         task
     }
 
     pub fn is_last(&self, task: &Task) -> bool {
-        task.read == self.0.load(Relaxed)
+        task.number == self.0.load(Relaxed)
     }
 }
 

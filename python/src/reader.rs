@@ -51,7 +51,7 @@ impl Reader {
         }
         let state = self.state.clone();
         state.lock().handout.begin_read();
-        let task = self.threads.task(poll_fn(move |context| state.lock().poll_entries(context, batch)))?;
+        let task = self.threads.read(poll_fn(move |context| state.lock().poll_entries(context, batch)))?;
         Ok(self.reads.number(task))
     }
 

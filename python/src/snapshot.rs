@@ -90,7 +90,7 @@ impl SnapshotReader {
     /// None is the end.
     fn take(&self) -> PyResult<Task> {
         let mut reader = self.0.lock()?;
-        self.0.threads.task(async move {
+        self.0.threads.read(async move {
             let piece = reader.next().await.transpose().map_err(from_snapshot)?;
             Ok(piece.map(|piece| Python::attach(|py| PyBytes::new(py, &piece).unbind())))
         })

@@ -69,7 +69,16 @@ impl Threads {
             let _entered = self.runtime.enter();
             future.poll_unpin(context)
         });
-        Ok(Task { work: Mutex::new(Some(entered.boxed())), read: 0 })
+        Ok(Task { work: Mutex::new(Some(entered.boxed())), is_read: false, number: 0 })
+    }
+
+    /// A task whose output counts as given once it ends. It stands still while a signal's handler runs, since the handler's
+    /// bookmark or commit would cover what the interrupted caller has not got.
+    pub fn read<T>(self, future: impl Future<Output = PyResult<T>> + Send + 'static) -> PyResult<Task>
+    where
+        T: for<'py> IntoPyObject<'py>,
+    {
+        Ok(Task { is_read: true, ..self.task(future)? })
     }
 }
 
@@ -98,8 +107,9 @@ type Work = BoxFuture<'static, PyResult<Py<PyAny>>>;
 #[pyclass(frozen, generic, module = "sennit._native")]
 pub struct Task {
     work: Mutex<Option<Work>>,
-    /// If it is a read, its number among [its source's](crate::handout::Reads).
-    pub read: u64,
+    is_read: bool,
+    /// If it can be put back, its number among [its source's reads](crate::handout::Reads).
+    pub number: u64,
 }
 
 impl Task {
@@ -139,7 +149,10 @@ impl Task {
                 return Err(PyTimeoutError::new_err("the timeout passed; it is safe to wait again"));
             }
             py.detach(|| thread::park_timeout(left.min(SIGNAL_CHECK)));
-            work = run_signal_handlers(py, work)?;
+            match self.is_read {
+                true => py.check_signals()?,
+                false => work = run_signal_handlers(py, work)?,
+            }
         }
     }
 
@@ -159,7 +172,7 @@ impl Task {
 }
 
 thread_local! {
-    /// The work that this thread was waiting for when its running signal handlers began.
+    /// The work, other than reads, that this thread was waiting for when its running signal handlers began.
     static INTERRUPTED: RefCell<Vec<Rc<RefCell<MaybeDone<Work>>>>> = const { RefCell::new(Vec::new()) };
 }
 

@@ -2,6 +2,9 @@
 
 import asyncio
 import signal
+import sys
+import threading
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -100,3 +103,52 @@ def test_a_signal_handler_can_call_the_state_machine_that_its_thread_waits_on(se
     with alarm(save):
         assert machine.follow(60) == list("abcd")
     assert saved
+
+
+def stop_during_a_read(source, session, orders, save):
+    """A handler appends an order, waits for another reader to get it, calls `save` and exits."""
+
+    def stop():
+        session.append(orders, "d")
+        for _ in range(20):
+            assert len(list(session.read(orders))) == 4
+        save()
+        sys.exit()
+
+    assert [next(source).data for _ in "abc"] == [b"a", b"b", b"c"]
+    with alarm(stop), pytest.raises(SystemExit):
+        source.batch(timeout=60)
+
+
+def test_a_signal_handlers_bookmark_covers_only_what_its_thread_was_given(session, orders):
+    reader, places = session.read(orders, follow=True), []
+    stop_during_a_read(reader, session, orders, lambda: places.append(reader.bookmark))
+    assert [entry.data for entry in session.read(orders, start=places[0])] == [b"d"]
+
+
+def test_a_signal_handler_cannot_commit_what_its_thread_is_waiting_for(session, orders, shard):
+    member = session.join_group(f"billing-{shard}", orders)
+
+    def commit():
+        with pytest.raises(RuntimeError, match="waiting on this object"):
+            member.commit()
+
+    stop_during_a_read(member, session, orders, commit)
+    member.commit()
+    member.leave()
+    assert [entry.data for entry in session.join_group(f"billing-{shard}", orders, follow=False)] == [b"d"]
+
+
+def test_other_threads_run_while_a_key_is_made(cluster):
+    """After a freeze `new_key` blocks. With so long a switch interval, the other thread runs only if that call lets it."""
+    client, may_run, has_run = cluster.connect(), threading.Event(), threading.Event()
+    interval, deadline = sys.getswitchinterval(), time.monotonic() + 10
+    sys.setswitchinterval(1000)
+    try:
+        threading.Thread(target=lambda: may_run.wait() and has_run.set()).start()
+        may_run.set()
+        while not has_run.is_set() and time.monotonic() < deadline:
+            client.new_key()
+        assert has_run.is_set()
+    finally:
+        sys.setswitchinterval(interval)

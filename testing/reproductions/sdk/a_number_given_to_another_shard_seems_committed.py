@@ -2,9 +2,9 @@
 
 A new opening cuts off a pipeline to three lanes, so one lane loses a number that another has passed. The program gives that number to
 the other lane's shard. That is refused, and the next opening says of that shard that the number was committed. It is in no shard.
-With `control` the number is given to its first shard again, as the documents say.
+With `control` the number is given to its first shard again.
 
-Promise: PROMISES.md/Named writers, as 0.7.0 had it: the truth or an error, "with the shards that the number was last given".
+Promise: PROMISES.md/Named writers: the truth or an error, "with the shards that the number was last given".
 Cause: a lane stores how far a writer has got, and not which numbers it took (`has_batched` in crates/client/src/machine/append/named.rs).
 """
 import contextlib
