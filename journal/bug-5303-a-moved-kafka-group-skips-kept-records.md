@@ -20,3 +20,5 @@ Finding a moved group's offset takes one more search, of what its fetch reads ne
 A raise adds shards of which a bound has had nothing. A bound is a new form of a commit's bookmark.
 
 **Tests.** `testing/kafka/test_group_places.py`, whose last test is a seeded property over splits, trims, raises and recreations, and mutant 5303. `test_a_commit_holds_in_another_region_until_a_record_after_it_is_dropped` expected an offset that was out of range, and now expects the refusal.
+
+**Review.** An independent test found that a doubtful bookmark hid the refusal from a merged topic's group that accepts repeats, and that a lapsed merged commit held trims back. Both are fixed. Such a group on a single partition still goes on from the oldest record, and so skips none that is kept.

@@ -13,3 +13,5 @@ A merged topic's old offset is foreign, so a fetch refuses it, and the group goe
 Raises, erasures, growth, new regions and quotas change no topic's id.
 
 **Tests.** `test_a_merged_group_keeps_its_place_in_the_topics_that_were_not_recreated`, `test_a_commit_that_is_out_of_range_goes_with_its_topic`, both properties, and mutant 5304.
+
+**Review.** An independent test found that kafka-python reset a merged group while one of its topics was deleted and not yet created again. That partition now gets `POLICY_VIOLATION`.

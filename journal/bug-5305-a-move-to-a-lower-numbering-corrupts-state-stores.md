@@ -27,3 +27,6 @@ An overrule or a restore only raises a region's offsets, so a group that stays i
 **What is left.** Only the group's own partitions are compared. So a changelog's offsets can still fall unnoticed if only its lane was overruled in the old region, or if the inputs are topics from 0.6.0 and it is not.
 
 **Tests.** `test_a_group_moves_to_lower_offsets_only_once_an_operator_accepts_that`, mutant 5305, and both scripts in `testing/reproductions/outside`. Tests that move a group back to east now set the mark first.
+
+**Review.** An independent test found that a refused standby in east kept the group from far, so that neither worked. Its `JoinGroup` is now refused before it takes the group. That goes by the regions' order, so a standby that is refused only for another region's overrule can still do so.
+It also found that a group which moved to east before the upgrade is refused its quiet partitions, whose last commits are far's. That is BUG-5880.

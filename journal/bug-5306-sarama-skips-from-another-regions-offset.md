@@ -20,3 +20,5 @@ An end above every numbering would have to stand for "the end at the first fetch
 **Cost.** A monitor that is built on sarama shows 0 as the oldest offset of such a partition, and so too high a count of records, outside the first region. Nothing is stored.
 
 **Tests.** `test_sarama_is_told_that_a_whole_partition_begins_at_0`, and `outside/a_sarama_group_skips_from_another_regions_offset.py`, which is listed as `open` with `downward`.
+
+**Review.** An independent test found that goka never finished loading an empty table that began at 0. An empty partition now has its true earliest offset.

@@ -68,9 +68,10 @@ def test_a_commit_of_offset_0_is_the_beginning_in_every_region(cluster):
 def test_sarama_is_told_that_a_whole_partition_begins_at_0(cluster):
     """BUG-5306. It sends no fetch from below the earliest offset, and by default goes to the end."""
     topic, far = cluster.create_settled_topic(), cluster.bootstrap("far")
-    send(far, topic, range(3))
     sarama = Connection(cluster.brokers("far")["far-1"])
     sarama.call(API_VERSIONS, 3, b"\0\x07sarama\x021\0")
+    assert sarama.list_offsets(topic, EARLIEST) == [(0, FAR)]
+    send(far, topic, range(3))
     assert [sarama.list_offsets(topic, when) for when in [EARLIEST, LATEST]] == [[(0, 0)], [(0, FAR + 3)]]
     admin = AdminClient({"bootstrap.servers": far})
     [trim] = admin.delete_records([TopicPartition(topic, 0, FAR + 1)]).values()

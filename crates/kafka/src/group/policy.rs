@@ -10,12 +10,13 @@ use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use sennit::kafka_groups::CONSOLE_PREFIX;
 use sennit::{AppendError, Client, ReadError, Shard, TopicError};
+use sennit_wire::{MAX_ORIGINS, OFFSET_STEP};
 
 use super::coordinators::prepare_topic;
 use super::filter::{group_named_by, is_streams_consumer};
 use super::log::Log;
 use super::resumption::{Flaw, Resumption};
-use super::stored::{Hazard, Record};
+use super::stored::{Commit, Hazard, Record, Version};
 use super::streams::is_seized;
 use super::{SHARDS, TOPIC, check_name, shard_numbered, shard_of};
 use crate::failure::Failure;
@@ -61,12 +62,7 @@ impl<'a> Policy<'a> {
     pub fn refusal_of(self, resumption: &Resumption) -> Option<Failure> {
         let group = self.group;
         if resumption.is_in_lower_numbering && !self.accepts_lower_offsets {
-            let reason = format!(
-                "the group {group} has lower offsets in this region, so a program that compares offsets would skip records or \
-                 lose its state; see docs/KAFKA_GROUPS.md, accept that with `sennit group lower-offsets {group} accept --kafka`, \
-                 and restart its consumers"
-            );
-            return Some(Failure::new(ResponseError::PolicyViolation, reason));
+            return Some(refusal_of_lower_offsets(group));
         }
         let (what, remedy) = match resumption.flaw? {
             Flaw::Skips => {
@@ -113,6 +109,27 @@ impl<'a> Policy<'a> {
             Failure::new(ResponseError::PolicyViolation, reason)
         })
     }
+}
+
+fn refusal_of_lower_offsets(group: &str) -> Failure {
+    let reason = format!(
+        "the group {group} has lower offsets in this region, so a program that compares offsets would skip records or lose \
+         its state; see docs/KAFKA_GROUPS.md, accept that with `sennit group lower-offsets {group} accept --kafka`, and \
+         restart its consumers"
+    );
+    Failure::new(ResponseError::PolicyViolation, reason)
+}
+
+/// For a joiner that would take an idle group from a later region, and then be refused its offsets. As a member it would keep
+/// the group from the region where it can work.
+pub fn refusal_of_takeover(log: &Log, name: &str) -> Option<Failure> {
+    let (here, state) = (log.client().origin(), log.state());
+    let group = state.group(name).filter(|_| !state.accepts(name, Hazard::LowerOffsets))?;
+    let is_free = !group.claim.lets_work(here) && !group.activity.is_busy() && !group.claim.is_reserved();
+    let would_fall = |(version, commit): &(Version, Commit)| {
+        version.origin > here && !commit.is_negative() && commit.offset >= OFFSET_STEP / MAX_ORIGINS as u64
+    };
+    (is_free && group.commits.values().any(would_fall)).then(|| refusal_of_lower_offsets(name))
 }
 
 /// Says whether a Kafka group may meet a hazard when it moves. The mark belongs to the name, so it can

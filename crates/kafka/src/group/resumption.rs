@@ -118,6 +118,8 @@ pub async fn resumption(
         let is_in_lower_numbering =
             !is_local && offset < commit.offset && offsets.in_log(commit.offset, Some(first)).is_err();
         // The group may be far beyond a doubtful bookmark, so nothing is known of what it would skip or repeat.
+        // But a merged topic may keep records before its first offset, and no doubt excuses skipping those.
+        let doubt = doubt.filter(|_| !(source.is_merged() && matches!(flaw, Some(Flaw::Skips))));
         Ok(Resumption { offset, flaw: doubt.or(flaw), is_in_lower_numbering })
     };
     match source.with_offsets(client, find).await {

@@ -234,7 +234,8 @@ async fn rewind_to_merged_offsets(
     let is_wanted = |topic: &&Topic| difference(&wanted.shards, &[topic.id().shard_range()]) != wanted.shards;
     for ((name, _), commit) in group.live_commits().filter(|((name, _), _)| name.starts_with(MERGED_PREFIX)) {
         let topics = Vec::from_iter(topics_under(name).into_iter().filter_map(|name| present.get(name)));
-        let may_differ = session.client().region_count() > 1 && topics.iter().any(is_wanted);
+        let has_lapsed = topics.iter().all(|topic| commit.predates(topic));
+        let may_differ = !has_lapsed && session.client().region_count() > 1 && topics.iter().any(is_wanted);
         let Some(bookmark) = commit.decode_bookmark().filter(|_| may_differ) else { continue };
         let bookmark = widened(bookmark, &topics);
         let find = async {
