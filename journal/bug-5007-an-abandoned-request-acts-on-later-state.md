@@ -13,6 +13,9 @@ A caller has gone if it has hung up, if the thread has stalled for 3 s, or if th
 
 A `JoinGroup` is not dropped, since it may already be a member that awaits a rebalance. It asks once more after its wait for a takeover, which ends the first of BUG-5314's cases.
 
+An independent test of the fix had a waiting caller's `DeleteGroups` dropped after 3 s, with no fault. A token whose client has yet to connect counts as cut off, and those requests made none. They now do.
+Its script is `kafka_groups/a_waiting_callers_deletion_of_groups_is_dropped.py`.
+
 | Option | Why not |
 |---|---|
 | Bind each name as the request arrives | A cut-off node cannot resolve it then, and its cache may be old. |

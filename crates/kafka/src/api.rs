@@ -104,6 +104,10 @@ pub async fn begin(
     if changes_a_group(request.key) && caller.presence.check().is_err() {
         return Ok(ready(Ok(Frame::default())).boxed_local());
     }
+    if matches!(request.key, ApiKey::OffsetDelete | ApiKey::DeleteGroups | ApiKey::JoinGroup) {
+        // Their handlers use the broker's own client, but it is the token's that tells whether the caller has gone.
+        caller.client().await?;
+    }
     let host = &*caller.broker.host;
     let frame = match request.key {
         ApiKey::ApiVersions => {
