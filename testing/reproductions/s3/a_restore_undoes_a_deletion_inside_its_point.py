@@ -43,7 +43,7 @@ def attempt(folder):
 
     s3.hook = throttle
     old.kill(*old.nodes("east"))
-    far.delete_topic("quotes")
+    far.delete_topic("quotes", force=True)
     session.append(audit, "quotes is deleted")
     time.sleep(0.3)
     old.start(*old.nodes("east"))
