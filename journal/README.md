@@ -392,6 +392,8 @@ Older entries use earlier words:
 | 900 | [An independent test of the last fixes before 0.7.0](900-an-independent-test-before-0.7.0.md) | A review |
 | 910 | [The last audit of 0.7.0](910-the-last-audit-of-0.7.0.md) | A review |
 | 911 | [New seeds, and a new salt](911-new-seeds-and-a-new-salt.md) | A record |
+| 920 | [Independent tests of 0.7.0, and of the first fixes after it](920-independent-tests-of-the-first-fixes.md) | A review |
+| 921 | [What the first fixes after 0.7.0 cost](921-what-the-first-fixes-cost.md) | Measured |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |
 | 850 | [An independent test of ledgers over HTTP, erasure, compressed fetches and quotas](850-testing-ledgers-erasure-and-quotas.md) | A review |
 

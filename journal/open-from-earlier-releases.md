@@ -24,7 +24,7 @@ Not checked:
 - Seeds 96000058 and 96000091 of `lifetimes` fail, since the test's own probe makes another region the owner of a writer's name.
 - **`replays_take_what_appends_leave_of_a_link` is near its limit, and any change of timing can fail it.** It and two other scripts are late under some salts (journal 576).
 - In `test_history.py`, DeleteRecords once timed out on overloaded cores. BUG-3082's script fails under load, and one of five set-ups of BUG-3746's found no node up. None is traced.
-- Seed 95004572, in which a disk stays full, is not traced. Nor are heals of 1.1 to 1.8 s on busy cores. Refused appends may count towards `retain_bytes`.
+- Seed 95004572, in which a disk stays full, is not traced. Nor are heals of 1.1 to 1.8 s on busy cores.
 - No independent test has run the fixes of BUG-3702, 3703, 3723, 3740, 3746, 3801 or 3850, or the last ones of 3600, 3601, 3742, 3802 and 3815. The tests of 3762, 3785 and the last parts of 3600, 3601, 3700, 3780 and 3802 were never seen to fail. Nor were those of parts of 3094, 3138, 3520 and 3544.
 - Nor has any run the earlier follow-ups of BUG-3053, 3098, 3151, 3155, 3616, 3620 and 3635, or any of 2780, 3349, 3154, 3302, 3501, 3541, 3542, 3544, 3546, 3603, 3610, 3613 and 3614. The tests of 2780, 3306, 3613 and 3614, and the second ones of 3155 and 3635, were never seen to fail.
 - Not traced: at a round trip of 1.5 s, a backlog of 22 MB took 18 s to cross, and once over 38. Twelve starved nodes got no links between regions in 60 s. A new region whose nodes were killed as it copied had not caught up in 100 s.
@@ -40,7 +40,7 @@ These gaps in the fixes have no test:
 - A record before one that retention by size erased may have no Kafka offset (BUG-3074).
 - BUG-3324's fix knows Streams only by the names that it gives its consumers and topics.
 - The search for a time has not been timed on a bucket. Past hundreds of lost records it may time out (BUG-3850).
-- A new region takes a third region's trim that drops admissions and no entry (T10). It does not fetch what a living origin's retention dropped from a third region that keeps it.
+- A new region takes a third region's trim that drops admissions and no entry (T10).
 - In a long heal, a shorter retention applies before the entries that preceded it have come (BUG-3790). A kill just before an upgrade may hide the warning about old backups.
 - Seen once each: an HTTP member got 503 for 3 s after its token was restored. An entry at the size limit got 413 when it was imported again.
 - A hard-linked context is not shared, and a replaced one loses its owner. `admin found` can say that it waits for a region which is retired.

@@ -3,20 +3,43 @@
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) also has what was fixed.
 [The known issues](../docs/KNOWN_ISSUES.md) give the bugs in a user's words. [Older doubts](open-from-earlier-releases.md) have a page of their own.
 
-## In 0.7.0
+## Since 0.7.0
 
-No open bug is known to give a wrong answer. But the lines below on offsets, gaps, `oldest` and homes have corners where one is still possible. BUG-3098 is closed as a limit, and BUG-3902 as the client's, though the claim that Kafka reorders more did not hold when it was checked.
+[The table of bugs](#bugs) has every one that has a script. [920](920-independent-tests-of-the-first-fixes.md) has the leads, the fixes that no independent test has tried, and the tests that now cover less.
 
-These are what the fixes leave:
+**Not begun:** the crowds and frozen clients (BUG-5501, 5502 and 5505 to 5510), the Go and Java clients (5601 to 5608), most outages (5404 to 5407, and 5702 to 5704), and one budget of memory for all ports.
+
+**Not run:**
+
+- Most of `testing/reproductions`. About 50 older scripts ran amid the fixes, and passed. The scripts that need older releases did not run, and the new refusals may stop some before their verdicts.
+- New seeds, the audit, and most planted bugs. Seeds 1731700874, 1731701371, 1731701022, 1731702246, 1731700987 and 104001920 failed on 0.7.0, and are not traced. The first may be a wrong answer.
+- BUG-5401's fix on separate machines, and 5403's cost to a heal on a quiet one. No seed has a split that outlasts a share, or a thin link with many nodes.
+- `lifetimes` with unlike retentions, erasures and lost objects, and a property of Kafka's offsets that has overrules and restores on real nodes.
+- BUG-5931's script since its fix, whose cause is from reading. BUG-5909 was never reproduced. Several new waits have no test with a full disk, and each bug's file says which of its tests were seen to fail.
+- Eased tests: those of a starved relay, a short retention and an idle broker are back. The others are not.
+
+**What the fixes leave:**
+
+- **Erasure.** A reader that is paused for under a second, is behind a slow link, or repeats an interrupted Python call can give entries that were trimmed meanwhile (BUG-5101, 5821). A late upload stays until its lane next looks (BUG-5105).
+- **Keeping.** `retire` does not compare explicit trims. `forget` refuses only a known lack, and `drain` cannot tell whether a node that is down has diverged. For one period of uploads after a retention is shortened below their lag, `restore` needs `--accept-loss`.
+- **An untraced stall.** If every `Undo::Topic` counts as an entry, seed 3 of `copies_leave_retention_the_room_to_free_a_disk` stops east's epoch lane on exhausted disks. BUG-5921's fix was narrowed to avoid it, so the cause is still there.
+- **Groups.** Kafka's groups are still created once a region has been silent for 2.2 s, so `HearFromRegions` keeps its timers. From reading, forcing a `per-key` group across the upgrade can skip an atomic entry (BUG-5840).
+  A group that is given the bookmark of a read from a time takes its places, and not its time (BUG-5210). A reader from `oldest` that stops before a hole's page resumes unchecked (BUG-5212). `group describe` says "is moving to" of a new group that awaits a region.
+- **Kafka.** Offsets that fall only by an overrule can go unnoticed in a changelog, or leave a refused standby with its group (BUG-5305). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
+- **`sennit append` now shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
+- **Costs that are not timed** in a release build: counting keys on a guarded shard (BUG-5205), and the queue of waiting appends (BUG-5901).
+
+## From 0.7.0
+
+BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners where a wrong answer is possible.
 
 - **Offsets** ([600](600-numberings-of-offsets.md)). Topics and regions from before format 8 keep their offsets, which begin at 0 in every region until their next overrule or restore, so another region's offset is not refused there.
   Putting all of a region's disks back to snapshots begins no new numbering. Two restores from one backup are kept apart only by the clock.
 - **Kafka's groups** ([605](605-refusing-a-kafka-group-its-place.md)). `group move` to the region that already has a group does not reserve it. No test has a slow move of a Kafka group, or lost commits in two regions.
 - **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap.
-- **`oldest`** ([621](621-oldest-fails-rather-than-leave-a-hole.md)) can fail in an added or restored region until its own retention passes the holes. It checks tombstones for each shard alone, and a reader that resumes from its bookmark does not check.
 - That two full regions cannot wait for each other's retention is from reading, for disks of like sizes ([620](620-retention-takes-only-a-prefix.md)).
 - An object that the bucket cannot read, and that no disk has, stops its stream's scrub until an operator deletes it (BUG-4080). No test deletes one so.
-- **A state machine's home** ([630](630-a-state-machine-declares-its-regions.md#limits)) cannot be handed over while its replicas run, and is not in the mixed seeds. Replicas that make different kinds of declaration are not detected.
+- **A state machine's home** ([630](630-a-state-machine-declares-its-regions.md#limits)) cannot be handed over while its replicas run, and is not in the mixed seeds.
 - A region that is added after a raise may choose other primaries for the oldest atomic entries of a lax or rival topic ([610](610-one-copy-of-an-atomic-entry-is-primary.md)).
 - A lone survivor cannot look up topics for a new client.
 - The controller still lowers `min_replicas` to the size of a smaller region. Only the simulator reaches that (BUG-4120).
@@ -26,22 +49,16 @@ These are what the fixes leave:
 - After an overrule of the epoch lane, which loses no commit, Kafka partitions with no commit are refused too ([649](649-breaking-the-fixes-of-offsets-and-groups.md)).
 - From reading: in a second region, Streams reckons a new instance to lag by 2^39, and so moves stateful tasks late. Its admin client lacks the group's `client.id`, so it can be refused the commits after a move.
 - On a lone survivor, `admin exclude` exits with 1 after 30 s, though it took effect. A trim of `_home.TOPIC` stops new replicas' updates until it is deleted ([648](648-testing-the-native-fixes.md)).
-- From reading: a restore that accepts a loss does not raise the stream's `newest_entry` for the lost records (`Copier::skip`). Retention judges trims by that field.
-- If `retain_bytes` keeps less than `upload_after` of the log, a backup can have no consistent point though its busy lanes are uploaded, since the epoch lane waits for its period.
 - **The independent test of the late fixes was partial** ([900](900-an-independent-test-before-0.7.0.md)). It only read those of BUG-4320, 4500 to 4509, 4640 and 4660, and did not judge 4145, 4146, 4184, 4185, 4670 or 4680.
 - **The last audit had a busy machine, and missed the times of medians and heals** ([910](910-the-last-audit-of-0.7.0.md)). It did not judge the brief's scale, upgrades, overrules, the drills, hostile tokens, Java or Go, and most of its runs came before the last fixes.
 - The fixes of BUG-4762, 4763, 4764, 4815, 4816 and 4820 have had no independent test that aims at them.
-- A node stops counting a lost record once it is trimmed, though a restore needs it until the lane's next manifest (BUG-4830).
 - `.ci/run` needs about five hours of CPU, so it takes hours on two cores.
 - Which failure gave one Kafka producer no offset is unknown (BUG-4570). A batch that is trimmed before it is answered still has none.
 - **Overrules** (760). A gap waits only for its own origin's earlier entries, and a record that every disk has lost waits for none (BUG-4505). BUG-4509's inquiry does not hear a node that is down, or that takes over 0.2 s.
   The seeds that lose entries have no topics, groups, keys or named writers, and overrule only one region. The checker of histories judges only those that lose nothing.
 - A bookmark whose anchor is on another region's unknown lane times out, and is never refused (BUG-4504). `remains` can leave out entries that a late lane still has, if they had expired in the source region.
-- A lookup of Kafka's configs follows use, so an idle broker judges its next batches by old ones (BUG-4681). A producer that may only append can get no offset after a restart (BUG-4763).
-- **Creating a group** now waits rather than guess (BUG-4760, 4766): while a lane is down here or in a region in reach, or, with four regions, while one is down and another is reached only by a relay. `group move --force` ends the wait.
-  A region that answers no ping for 2.2 s still counts as split off, and both sides may then work. From reading, an offer that is delayed by over 10 s could still hide a group. The planted bugs of these fixes have not run.
+- A producer that may only append can get no offset after a restart (BUG-4763).
 - The search for the entry after a gap can still take a follower's end for the stream's, if the loss has no mark, the shard has moved to another lane, or the follower does not know that it lags (BUG-4820). Its error then names no stamp to resume at.
-- From reading: a commit of 0 on a merged topic that some region has yet to hear of fails the group's whole `OffsetFetch`, retriably, until every region has heard (BUG-4762).
 - A search past a reservation can fill four times a reader's limit with large atomic entries, which the gateways' budgets do not count. Their readers still fetch entries twice behind slow atomic appends (BUG-4815).
 
 ### The fast path
@@ -144,7 +161,7 @@ These are what the fixes leave:
 - The chaos run's upper bound on lag now allows for the epoch lane's bookkeeping, which it learns from nodes' reports (BUG-4790). The generator of `overload` now holds its mix, so the judged seconds have fewer atomic appends (891).
 - The overload seeds compare counts of moves, and not lane by lane. The test of turns no longer bounds the first step. `nor_is_one_that_was_set_aside…` was never seen to fail, though 791 says that each script was.
 - `python/tests`, `testing/kafka` and `testing/stored` have their own `Cluster`. The reproductions run with 16 lanes, and so does the audit without `AUDIT_DEFAULT_LANES=1`.
-- These warnings in the manual describe a default that can surprise: an entry without its tag is invisible to guards, raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
+- These warnings in the manual describe a default that can surprise: raw guards in two regions both pass, a read by key gives other keys' entries, a commit by hand covers a failed entry, and a deleted group begins again.
 
 ## Bugs
 
@@ -247,7 +264,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
 - A region that fills takes its last entries on two replicas, and may have no room for their third copy (BUG-686). The process test of a full disk now adds two nodes before it demands every copy.
-- A new group waits 10 s if another region can be reached but its disks are full.
+- A new Kafka group waits 10 s if another region can be reached but its disks are full.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
