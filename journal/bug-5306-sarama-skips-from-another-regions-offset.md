@@ -22,3 +22,5 @@ An end above every numbering would have to stand for "the end at the first fetch
 **Tests.** `test_sarama_is_told_that_a_whole_partition_begins_at_0`, and `outside/a_sarama_group_skips_from_another_regions_offset.py`, which is listed as `open` with `downward`.
 
 **Review.** An independent test found that goka never finished loading an empty table that began at 0. An empty partition now has its true earliest offset.
+
+That test also found that sarama, told 0 for a recreated topic, took a deleted one's offset to be in range, and rejoined for ever. Such a topic now gives its real earliest offset (`kafka_groups/sarama_never_resets_from_a_deleted_topics_offset.py`).

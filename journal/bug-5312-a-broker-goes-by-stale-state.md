@@ -12,3 +12,5 @@ That costs such a batch one round trip, and a change of configs one second. No b
 `test_every_broker_enforces_a_new_limit_on_batches_but_still_knows_a_retry` has lost the probes that eased it, and `test_a_broker_that_has_been_idle_goes_by_new_configs_but_still_knows_a_retry` is new.
 
 **Scripts.** `an_idle_broker_goes_by_old_configs.py` and `a_fetch_gets_records_after_their_deletion.py`, in `testing/reproductions/kafka_groups`.
+
+An independent test of the fix queued a batch behind a fetch. Its wait for the lookup counted from its arrival, and so was already over. It now counts from when its handling begins (`kafka_groups/a_queued_batch_is_judged_by_old_configs.py`).

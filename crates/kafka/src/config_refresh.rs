@@ -49,19 +49,19 @@ impl Lookup {
     }
 }
 
-/// For a request that arrived at this time.
+/// For a request whose handling began at this time. Its topics' waits all count from then.
 pub async fn with_present_configs(
     client: &Client,
     token: Fingerprint,
     name: &str,
-    received_at: Instant,
+    began_at: Instant,
 ) -> Result<Topic, TopicError> {
     let topic = client.topic(name).await?;
     let lookup = renew(client, token, &topic);
-    if lookup.succeeded_at().is_some_and(|at| received_at < at + CONFIGS_LEASE) {
+    if lookup.succeeded_at().is_some_and(|at| began_at < at + CONFIGS_LEASE) {
         return Ok(topic);
     }
-    timeout_at((lookup.began.min(received_at) + LOOKUP_WAIT).into(), lookup.outcome).await.ok();
+    timeout_at((lookup.began.min(began_at) + LOOKUP_WAIT).into(), lookup.outcome).await.ok();
     client.topic(name).await
 }
 
