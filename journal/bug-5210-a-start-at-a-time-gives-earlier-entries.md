@@ -14,9 +14,12 @@ A group stores only places, in many kinds of record. So its creation or reset at
 | Refuse a reader's time too, until every region has answered | `--from '10m ago'` would fail in every split. |
 | Refuse a reader's time if it is still to come | A node's clock may be ahead of its client's, and an entry's own time must be a good start. |
 
+**What failed.** The first fix skipped entries, as the simulator's seed 232 showed. An atomic entry has a time in each lane. The search counted it if any was late enough, and the reader then dropped it by the time of whichever copy came first.
+Now the merge gives it the latest time of the copies that it reads.
+
 **With other features.** The time is by origin, so it holds for a region that is added, and through raises and growth. A trim by such a bookmark takes what was passed over, as it takes all before any start. A member of a group that exists does not wait.
 
 **Cost.** Up to 12 characters in such a bookmark, as a trailing field. In a split, or on a disk too full for a group's records, a group cannot be created at a time or reset to one. Other starts can.
 A group that is given a reader's bookmark takes only its places, and a join of bookmarks keeps the earliest time.
 
-**Test.** `time_starts`, and [`sdk/a_start_at_a_coming_time_gives_earlier_entries.py`](../testing/reproductions/sdk/a_start_at_a_coming_time_gives_earlier_entries.py).
+**Test.** `time_starts`, the simulator's seed 232, and [`sdk/a_start_at_a_coming_time_gives_earlier_entries.py`](../testing/reproductions/sdk/a_start_at_a_coming_time_gives_earlier_entries.py).

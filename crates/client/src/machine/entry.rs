@@ -154,13 +154,24 @@ impl Entry {
 
     /// When its shard's head logged it, by that machine's clock, to the millisecond.
     ///
-    /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
+    /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes. A reader
+    /// of several gives the latest.
     pub fn time(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms().min(Self::MAX_TIME_MS))
     }
 
     pub(in crate::machine) fn time_ms(&self) -> u64 {
         self.time_ms & !(UNCOUNTED | UNRECORDED_KEYS)
+    }
+
+    /// Takes in another shard's copy of this atomic entry. A start at the time of any copy must give the entry, so it keeps the latest.
+    pub(in crate::machine) fn absorb(&mut self, copy: Self) {
+        let latest_ms = self.time_ms().max(copy.time_ms());
+        // A group's log has only the header of a commit, and the other shards have its result too.
+        if self.bytes() < copy.bytes() {
+            *self = copy;
+        }
+        self.time_ms = latest_ms | self.time_ms & (UNCOUNTED | UNRECORDED_KEYS);
     }
 
     pub fn key(&self) -> Option<&[u8]> {

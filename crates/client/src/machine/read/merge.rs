@@ -387,12 +387,10 @@ fn drain(
         let last = &mut position[cursor.stream.origin];
         // An atomic entry comes once from each of its shards. The merge never pauses among them.
         if stamp == *last {
-            // A group's log has only the header of a commit, and the other shards have its result too.
             if let (Some(copy), Some(first)) = (cursor.buffer.pop(stamp), out.back_mut())
                 && first.stamp == stamp
-                && first.bytes() < copy.bytes()
             {
-                *first = copy;
+                first.absorb(copy);
             }
         } else if out.len() >= BATCH_ENTRIES {
             return false;
