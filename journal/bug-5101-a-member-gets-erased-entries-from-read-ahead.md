@@ -17,7 +17,7 @@ about the shards' cutoffs. `trim`, `erase` and `DeleteRecords` wait three such l
 | Counting retention's cutoffs too | A reader from `oldest` outruns retention only by what it has fetched ([180](180-a-read-from-the-oldest-gets-a-head-start.md)). Retention promises a least time, and no more. |
 | Deleting Kafka's check | Its windows hold encoded batches that have left the reader. To drop them after 125 ms would have each slow consumer search for its offset at every fetch. It now uses the same lease, and no longer guesses at the reader's buffers. |
 
-The first version failed callers that poll, that are paused, or that are slow on a thin link: see BUG-5820 to 5822.
+The first version failed callers that poll, that are paused, or that are slow on a thin link: see BUG-5820 to 5822. It also hung a distant reader at a trim (BUG-5823).
 
 **With other events.** A deletion raises the same cutoffs, so it is covered. The check asks the reader's present lanes, and begins again after a raise, growth or a new region. It needs no other region and no room on a disk.
 While a lane has no replica that may serve, a reader holds back what it had fetched: one with an end fails as unavailable, and a follower waits. A reader from `oldest` that has given nothing moves on. A quota on reads counts each question as an eighth of a read.

@@ -761,6 +761,31 @@ fn a_slow_callers_renewals_fetch_nothing() {
     assert!(renewals.count() >= 3 && reads.count() == 0, "{} and {}", renewals.count(), reads.count());
 }
 
+/// BUG-5823. Its renewal is so slow that the next is due at once.
+#[test]
+fn a_distant_reader_gives_what_comes_before_a_trimmed_entry_and_then_fails() {
+    let mut world = World::healthy(shape(&[3]));
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let (mut reader, kept) = world.block_on(&process, async move {
+        session.append(0, "given").await.unwrap();
+        let kept = session.append(0, "kept").await.unwrap();
+        session.append(1, "trimmed").await.unwrap();
+        session.append(0, "last").await.unwrap();
+        let end = session.read([1], Start::End, Until::End).await.unwrap().bookmark();
+        let mut reader = session.read([0, 1], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        session.trim([1], &end).await.unwrap();
+        (reader, kept)
+    });
+    world.delay_messages(SECOND / 10, |it| matches!(it.request(), Some(Request::Cutoffs { .. })));
+    let rest = world.spawn(&process, async move { (reader.next().await, reader.next().await) });
+    assert!(world.run_at_most(5 * SECOND, |_| rest.is_ready()), "the reader is stuck");
+    let (next, last) = rest.take().unwrap();
+    assert_eq!(next.unwrap().unwrap().stamp, kept);
+    assert!(matches!(last, Some(Err(ReadError::Trimmed { .. }))), "{last:?}");
+}
+
 /// A reader that is slower than its lease loses nothing by a trim of what it has had. One from `oldest` that has given nothing moves on.
 #[test]
 fn a_trim_fails_no_reader_that_does_not_want_its_entries() {

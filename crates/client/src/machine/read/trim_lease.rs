@@ -80,7 +80,6 @@ impl Pass {
             Err(error) => Some((0, error)),
         };
         if let Some((place, error)) = failure {
-            self.lease.renewal = None;
             let has_given_none = self.is_from_oldest && self.bookmark.delivered == PerOrigin::default();
             if has_given_none && matches!(error, ReadError::Trimmed { .. }) {
                 self.is_seeking = true;
@@ -92,6 +91,8 @@ impl Pass {
                 self.ready.truncate(place);
                 self.ending = Some(Err(error));
             }
+            // The entries before a trimmed one may be waiting for the next renewal, and nothing else would wake their reader.
+            self.lease.renewal.take_if(|_| self.ready.is_empty());
         }
         if self.ending.is_some() && self.lease.renewal.is_none() {
             client.close(self.mailbox);
