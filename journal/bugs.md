@@ -714,7 +714,14 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5703](bug-5703-an-empty-new-lane-stops-a-region.md) | high | **open** | An empty new lane stops a region |
 | [5704](bug-5704-no-alert-names-a-lane-that-is-wholly-down.md) | high | **open** | No alert names a lane that is wholly down |
 | [5705](bug-5705-two-stopped-lanes-refuse-every-http-append.md) | high | **open** | Two stopped lanes refuse every append that has no context |
+| [5800](bug-5800-a-restore-forgot-that-lost-records-had-entries.md) | low | fixed | A restore forgot that lost records had entries |
+| [5820](bug-5820-a-polling-reader-got-erased-entries.md) | critical | fixed | A polling reader got erased entries |
+| [5821](bug-5821-a-paused-reader-got-erased-entries.md) | critical | fixed | A paused reader got erased entries |
+| [5822](bug-5822-a-slow-caller-starved-behind-its-read-ahead.md) | medium | fixed | A slow caller starved behind its read-ahead |
+| [5823](bug-5823-a-distant-reader-hung-at-a-trim.md) | high | fixed | A distant reader hung at a trim |
 | [5840](bug-5840-a-move-after-an-upgrade-skips-an-atomic-entry.md) | critical | fixed | A move after an upgrade skipped an atomic entry |
+| [5860](bug-5860-a-kafka-record-after-a-raise-passes-a-guard.md) | critical | fixed | A Kafka record after a raise passed a guard |
+| [5880](bug-5880-an-upgrade-refuses-a-group-that-moved-long-ago.md) | medium | **open** | An upgrade refuses a group that moved long ago |
 | [5900](bug-5900-a-keyed-batch-is-told-not-appended.md) | high | fixed | A keyed batch is told "not appended" of entries that are in the log |
 | [5901](bug-5901-waiting-appends-change-places.md) | high | fixed | One session's waiting appends change places |
 | [5902](bug-5902-two-callers-of-process-on-one-member.md) | high | fixed | Two callers of `process` on one Python member lose and double entries |
@@ -727,10 +734,13 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5909](bug-5909-a-batch-fails-at-a-raise-that-is-heard-of-late.md) | low | fixed | A batch fails at a raise that its client hears of late |
 | [5910](bug-5910-a-time-with-a-bad-zone-is-taken-as-utc.md) | low | fixed | A time with a malformed zone is taken as UTC |
 | [5911](bug-5911-a-number-given-to-another-shard-seems-committed.md) | medium | **open** | A lost number that is given to another shard seems committed |
+| [5912](bug-5912-a-signal-handlers-bookmark-skips-an-entry.md) | high | fixed | A signal handler's bookmark or commit skips an entry |
 | [5920](bug-5920-a-lost-stamp-skips-new-entries-after-a-restore.md) | critical | fixed | A lost stamp skips new entries after a restore |
+| [5921](bug-5921-a-moved-backup-lacked-its-undo-log.md) | high | fixed | A healthy backup in a new bucket was refused |
+| [5922](bug-5922-a-restore-undid-a-deletion-inside-its-point.md) | critical | fixed | A restore undid another region's deletion inside its point |
 | [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | **open** | A slow bucket stops the backup |
 | [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | **open** | Atomic appends overrun the reserve |
-| [5931](bug-5931-a-read-from-oldest-has-a-hole-after-a-failover.md) | critical | **open** | A read from oldest has a hole after a failover |
+| [5931](bug-5931-a-read-from-oldest-has-a-hole-after-a-failover.md) | critical | fixed | A read from oldest has a hole after a failover |
 | [5932](bug-5932-a-debug-check-judged-forged-records.md) | test | fixed | A debug check judged forged records |
 | [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | **open** | An old topic's offset is taken in another region |
 

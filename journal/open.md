@@ -234,11 +234,11 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [5703](bug-5703-an-empty-new-lane-stops-a-region.md) | high | An empty new lane stops a region |
 | [5704](bug-5704-no-alert-names-a-lane-that-is-wholly-down.md) | high | No alert names a lane that is wholly down |
 | [5705](bug-5705-two-stopped-lanes-refuse-every-http-append.md) | high | Two stopped lanes refuse every append that has no context |
+| [5880](bug-5880-an-upgrade-refuses-a-group-that-moved-long-ago.md) | medium | An upgrade refuses a group that moved long ago |
 | [5904](bug-5904-a-thawed-process-makes-old-keys.md) | medium | A thawed process makes keys that are too old |
 | [5911](bug-5911-a-number-given-to-another-shard-seems-committed.md) | medium | A lost number that is given to another shard seems committed |
 | [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | A slow bucket stops the backup |
 | [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | Atomic appends overrun the reserve |
-| [5931](bug-5931-a-read-from-oldest-has-a-hole-after-a-failover.md) | critical | A read from oldest has a hole after a failover |
 | [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | An old topic's offset is taken in another region |
 
 <!-- end -->
