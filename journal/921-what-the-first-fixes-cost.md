@@ -29,7 +29,7 @@ Each scene's folder was removed after it. Runs are in order, and times are in ms
 
 ## What can be concluded
 
-- **`main` may be slightly slower.** Its append and local p99 were higher in every run after than in any before, by 0.3 and 0.4 ms at the median. The median for a core went from 157,000 to 153,000. One run after missed the targets of 150,000 and 10 ms, and none before did. [871](871-the-figures-of-0-7-0.md) saw 140,000 to 158,000 and 9.9 to 10.8 ms without the fixes, on another VM.
+- **`main` may be slightly slower.** Its append and local p99 were higher in every run after than in any before, by 0.3 and 0.4 ms at the median. The median for a core went from 157,000 to 153,000. One run after missed the targets of 150,000 and 10 ms, and none before did. [871](871-the-figures-of-0.7.md) saw 140,000 to 158,000 and 9.9 to 10.8 ms without the fixes, on another VM.
 - **The lease did not slow a replay.** The median went from 4.87 to 5.24 million, against a target of 4. The ranges overlap and a replay lasts one second, so that is no proof of a gain.
 - **`full-load` misses its targets on both commits,** which are 250,000 a core and 12 ms. The median for a core is 194,000 on both.
 

@@ -54,6 +54,7 @@ impl Client {
     /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it. Unless it shortens
     /// what they all have, it then waits for them, and [fails](TopicError::RetentionUnheard) while one may still delete by the old retention.
     pub async fn set_retention(&self, name: &str, retain: Retain) -> Result<Topic, TopicError> {
+        retain.validate_for(name)?;
         let is_safe = self.is_shorter_everywhere(self.describe_topic(name).await?.retain(), retain).await;
         let topic = self.shared().run(ChangeTopic::retention(name, retain)).await?;
         if !is_safe {

@@ -83,6 +83,7 @@ impl Backup {
             Ok(true)
         })?;
         cut[region] = admitted_through.min(closed[region]);
+        assert!(closed.covers(&cut), "O5: the cut has an epoch that some lane has not closed");
         Ok(Cut { epochs: cut, admitted_through, is_causal: true })
     }
 
