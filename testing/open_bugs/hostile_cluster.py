@@ -45,7 +45,7 @@ class Dev(DevCluster):
 
 # The encoding of crates/wire.
 
-VERSION, PONG = 8, 1
+VERSION, PONG = 9, 1
 
 
 def v(*numbers):
