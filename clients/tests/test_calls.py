@@ -51,17 +51,21 @@ def test_more_atomic_entries_than_a_request_takes_are_appended(client, cluster, 
 
 
 def test_a_failed_guard_refuses_only_its_own_entry(client, topic):
+    # A shard's keys count from its first tag. Without this, "plain" could land first on a guard's shard and make it stale.
+    client.stamps(record(topic, "open", "ann", "bob", "cy", tagKeys=True))
     _, before = client.read(topic, keys=["ann", "bob", "cy"])
     [deposit] = client.stamps(record(topic, "deposit", "bob", tagKeys=True))
     guarded = {"tagKeys": True, "unlessChanged": before}
+    # A plain entry may overtake a guarded one, so its key must be one that neither guards.
     late, good, plain = client.append(
-        record(topic, "late", "ann", "bob", **guarded), record(topic, "good", "cy", **guarded), record(topic, "plain", "ann")
+        record(topic, "late", "ann", "bob", **guarded), record(topic, "good", "cy", **guarded), record(topic, "plain", "dan")
     )
     assert (late["outcome"], late["error"], late["conflict"]) == ("refused", "conflict", deposit)
     assert "stamp" in good and "stamp" in plain
+    client.stamps(record(topic, "unblocked", "ann"))
     now = client.ask("latest", topic=topic, key="bob")["bookmark"]
     client.stamps(record(topic, "again", "bob", tagKeys=True, unlessChanged=now))
-    assert sorted(texts(client.read(topic)[0])) == ["again", "deposit", "good", "plain"]
+    assert sorted(texts(client.read(topic)[0])) == ["again", "deposit", "good", "open", "plain", "unblocked"]
 
 
 @pytest.mark.parametrize(("shards", "keys"), [(1, ["job"]), (4, ["job", "owner"])])
