@@ -85,6 +85,13 @@ class Producer:
             time.sleep(0.02)
 
 
+def first_offset(c: Cluster, region: str, topic: str) -> int:
+    """A new topic's offsets begin higher in each later region."""
+    first, due = Broker(c, region).bounds(topic)[0], REGIONS.index(region) << 39
+    need(first == due, f"{topic} begins at {first} in {region}, and not at {due}")
+    return first
+
+
 def check_split(c, upgraded):
     """Each side sees a split, and the new one says why. Neither side's client is left to guess."""
     ours, theirs = upgraded[-1], REGIONS[len(upgraded)]
@@ -139,7 +146,7 @@ def upgrade(top, old, new):
             c.out("east", "topic", "create", topic, "--shards", 1)
         for number in range(5):
             c.out("east", "append", "--topic", "events", number)
-        members = {region: Member(c, region, "events", 2) for region in REGIONS}
+        members = {region: Member(c, region, "events", first_offset(c, region, "events") + 2) for region in REGIONS}
         writers, producers = [Writer(c, region) for region in REGIONS], [Producer(c, region) for region in REGIONS]
         runs = [pool.submit(it.run, stop) for it in (*writers, *producers)]
         consumed = {region: [] for region in REGIONS}
