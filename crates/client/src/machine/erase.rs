@@ -1,4 +1,4 @@
-//! The steps of ordering an erasure. Each is safe to repeat.
+//! Z5: the steps of ordering an erasure. Each is safe to repeat.
 
 use std::time::Duration;
 
