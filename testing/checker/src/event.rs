@@ -110,6 +110,12 @@ pub enum Event {
     ReadOpened {
         reader: u64,
     },
+    /// By the true logs, this append is before the start of a reader from a time: both it and all that precede it from its
+    /// origin, on the reader's shards, have earlier times. It may come at any point after the read began.
+    BeforeStart {
+        reader: u64,
+        id: u64,
+    },
     /// The application will ask this reader for nothing for so long, though its client goes on.
     ReadPaused {
         reader: u64,
@@ -232,7 +238,7 @@ pub enum Start {
     Entry {
         id: u64,
     },
-    /// Some time. The reader may start anywhere, and must skip nothing after that.
+    /// Some time. The reader may start anywhere, and must skip nothing after that but what is [`Event::BeforeStart`].
     Time,
     /// The last so many entries.
     Last {

@@ -96,16 +96,18 @@ impl Chains {
         chains.zip(&place.on_chains).map(move |(chain, &last)| {
             let begun_since = |time| {
                 let entries = &self.chains[chain].by_beginning;
-                Beyond::BegunSince(
-                    entries.partition_point(|(begun, _)| !ledger.header.is_before(time, *begun)),
-                )
+                entries.partition_point(|(begun, _)| !ledger.header.is_before(time, *begun))
             };
             if last == NONE {
-                return Debt { chain, next: None, beyond: begun_since(place.opened) };
+                let since = begun_since(place.opened);
+                let entries = self.chains[chain].by_beginning[since..].iter();
+                let early =
+                    entries.take_while(|(_, entry)| ledger.is_before_start(place.root, *entry)).count();
+                return Debt { chain, next: None, beyond: Beyond::BegunSince(since + early) };
             }
             let beyond = match self.links.is_slot(last) && !self.is_on_stem[last as usize] {
                 // Nothing that began after an entry had its place can come before it.
-                true => begun_since(ledger.first_placed(last)),
+                true => Beyond::BegunSince(begun_since(ledger.first_placed(last))),
                 false => Beyond::Rest,
             };
             Debt { chain, next: self.links.next(last), beyond }

@@ -15,7 +15,9 @@ pub(super) struct Place {
     pub on_chains: Vec<u32>,
     /// The same for its shards' orders in the region. Empty if it may rightly skip parts of them.
     on_shards: Vec<u32>,
-    /// It may skip no append that began after this.
+    /// The reader that it began with.
+    pub root: u32,
+    /// It may skip no append that began after this, unless that is before the root's time.
     pub opened: Time,
     pub has_moved: bool,
     /// It began at the oldest entry, when retention may have dropped some.
@@ -143,7 +145,7 @@ impl Walk<'_> {
         let (reader, regions) = (&self.ledger.readers[root as usize], self.ledger.regions());
         let shards = reader.shards.iter().map(|shard| *shard as usize);
         let unknown =
-            Place { on_chains: vec![NONE; shards.len() * regions], opened: NEVER, ..Place::default() };
+            Place { on_chains: vec![NONE; shards.len() * regions], root, opened: NEVER, ..Place::default() };
         if reader.start == Start::End {
             Place { on_shards: vec![NONE; shards.len()], opened: reader.opened, ..unknown }
         } else if !self.ledger.is_owed_everything(reader) {

@@ -68,6 +68,8 @@ fn check_starts_are_not_late(ledger: &Ledger, chains: &Chains, report: &mut Repo
         let Some(link) = chains.links.link_to(arrival.slot) else { continue };
         if chains.links.is_slot(link.before)
             && ledger.header.is_before(arrival.opened, begun(ledger, link.before))
+            && !ledger
+                .is_before_start(chains.places[arrival.reader as usize].root, ledger.slot(link.before).entry)
         {
             report.violate(Promise::OneOrder, || {
                 format!(

@@ -169,7 +169,8 @@ impl Flow {
             let is_following =
                 reader.until == Until::Forever && reader.begun <= during.start && reader.ended > during.end;
             let is_owed = ledger.is_owed_everything(reader) && reader.begun <= acknowledged
-                || ledger.header.is_before(place.opened, ledger.entry(entry).begun);
+                || ledger.header.is_before(place.opened, ledger.entry(entry).begun)
+                    && !ledger.is_before_start(place.root, entry);
             (reader.region == self.region && is_following && is_owed && !place.has_moved)
                 && ledger.shards_of(entry).any(|shard| reader.shards.contains(&shard))
                 && timeline.is_present(reader.client, during)

@@ -10,7 +10,7 @@ mod reads;
 use std::hash::Hash;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use appends::Entry;
 use appends::Repeats;
@@ -73,6 +73,8 @@ pub(crate) struct Ledger {
     pub shards: Numbering<u64>,
     pub reader_ids: Numbering<u64>,
     pub readers: Vec<Reader>,
+    /// The names of a reader and an append, for each [`Event::BeforeStart`].
+    before_starts: FxHashSet<(u64, u64)>,
     pub session_ids: Numbering<u64>,
     pub sessions: Vec<Vec<Step>>,
     pub contexts: Numbering<u64>,
@@ -96,6 +98,7 @@ impl Ledger {
             shards: Numbering::default(),
             reader_ids: Numbering::default(),
             readers: Vec::new(),
+            before_starts: FxHashSet::default(),
             session_ids: Numbering::default(),
             sessions: Vec::new(),
             contexts: Numbering::default(),
@@ -108,6 +111,11 @@ impl Ledger {
     /// Files an event, and reports what is wrong with it on its face.
     pub fn record(&mut self, at: Time, event: &Event, report: &mut Report) {
         let regions = match event {
+            // It is a fact about the logs, and says nothing of how long the history ran.
+            Event::BeforeStart { reader, id } => {
+                self.before_starts.insert((*reader, *id));
+                return;
+            }
             Event::AppendBegun { region, .. }
             | Event::ReadBegun { region, .. }
             | Event::TopicSeen { region, .. }

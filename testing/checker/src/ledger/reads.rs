@@ -73,6 +73,12 @@ impl Ledger {
         reader.start == Start::Beginning || (reader.start == Start::Oldest && !self.header.may_trim)
     }
 
+    /// Whether the reader is from a time, and is known to start after the entry.
+    pub fn is_before_start(&self, reader: u32, entry: u32) -> bool {
+        let names = (self.reader_ids.names[reader as usize], self.ids.names[entry as usize]);
+        self.readers[reader as usize].start == Start::Time && self.before_starts.contains(&names)
+    }
+
     pub(super) fn begin_read(&mut self, id: u64, reader: Reader, report: &mut Report) {
         if self.reader_ids.number(id) as usize == self.readers.len() {
             self.readers.push(reader);

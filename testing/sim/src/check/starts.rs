@@ -24,6 +24,20 @@ pub enum Wanted {
     Last(usize),
 }
 
+/// The appends that were committed after a read from a time began, and are yet before its start, as when a clock is set back.
+pub fn before_start(world: &World, id: ReaderId) -> BTreeSet<AppendId> {
+    let reading = world.reading(id);
+    let Some(Wanted::Since { time_ms }) = reading.wanted else { return BTreeSet::new() };
+    let entries = Vec::from_iter(world.checks.kept.entries().filter(|it| reading.ids.contains(&it.shard)));
+    let mut first = BTreeMap::new();
+    for Entry { stamp, .. } in entries.iter().filter(|it| it.time_ms >= time_ms) {
+        let lowest = first.entry(stamp.origin()).or_insert(*stamp);
+        *lowest = (*lowest).min(*stamp);
+    }
+    let is_early = |it: &&Entry| first.get(&it.stamp.origin()).is_none_or(|first| it.stamp < *first);
+    entries.iter().filter(|it| it.committed_at >= reading.began_at).filter(is_early).map(|it| it.id).collect()
+}
+
 /// The reader has reached its end.
 pub fn judge(world: &World, id: ReaderId) {
     let (reading, kept) = (world.reading(id), &world.checks.kept);

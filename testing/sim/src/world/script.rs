@@ -135,9 +135,19 @@ impl World {
         crate::check::cutoffs::judge_disks(self);
     }
 
+    /// Tells the history, which has no entries' times, what each reader from a time was to pass over.
+    fn record_starts(&mut self) {
+        for reader in 0..self.reader_count() {
+            for id in crate::check::starts::before_start(self, crate::ReaderId(reader)) {
+                self.record(sennit_checker::Event::BeforeStart { reader: reader as u64, id: id.0 });
+            }
+        }
+    }
+
     /// Judges all that the clients saw against the promises.
     #[track_caller]
-    pub fn finish(self) -> Report {
+    pub fn finish(mut self) -> Report {
+        self.record_starts();
         self.judge_runs();
         let report = self.history.finish();
         assert!(report.is_clean(), "{report}");
@@ -145,7 +155,8 @@ impl World {
     }
 
     /// The same, but what broke promise 8 or 9 was only late, and is added to `delays`.
-    pub(crate) fn finish_with_delays(self, delays: &mut Vec<String>) -> Report {
+    pub(crate) fn finish_with_delays(mut self, delays: &mut Vec<String>) -> Report {
+        self.record_starts();
         let report = self.history.finish();
         let late =
             report.violations.iter().filter(|it| matches!(it.promise, Promise::Splits | Promise::Healing));
