@@ -18,6 +18,8 @@ A group stores only places, in many kinds of record. So its creation or reset at
 Now the merge gives it the latest time of the copies that it reads.
 Seed 1752 then failed by a rule that this fix had made wrong: that a reader from a time gets every append begun after its first delivery. A region's clock was set back, so its next entry was before the time, and was passed over as documented.
 The simulator now names such entries from the true logs (`BeforeStart`), and the checker excuses only those.
+Seed 1448 called a follower stuck by a like rule: that it gets every probe. A clock was 98 days slow, so the probes were before the time in its bookmark.
+That check now excuses the same entries and no others, also for a reader that goes on from such a bookmark.
 
 **With other features.** The time is by origin, so it holds for a region that is added, and through raises and growth. A trim by such a bookmark takes what was passed over, as it takes all before any start. A member of a group that exists does not wait.
 

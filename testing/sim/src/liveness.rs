@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit::{ReadError, Start, Until};
 use sennit_wire::{Origin, Stream};
 
-use crate::check::{archives, health, holdings, kept};
+use crate::check::{archives, health, holdings, kept, starts};
 use crate::faults::Faults;
 use crate::rng::ms;
 use crate::{AppendId, ReaderId, SessionId, World};
@@ -126,8 +126,13 @@ fn straggler(world: &World, probes: &[(u32, AppendId)], unstarted: &[ReaderId]) 
                 && !reading.delivered.iter().any(|earlier| precedes(world, *earlier, probe))
                 && is_trimmed(world, world.home_of(reading.session), shard, probe)
         };
+        // Where a clock was set back, a probe may be before a reader's time.
+        let is_too_early = |probe| starts::before_start(world, reading.root).contains(probe);
         let (_, missed) = probes.iter().find(|(shard, probe)| {
-            is_owed(shard) && !reading.delivered.contains(probe) && !was_too_late(*shard, *probe)
+            is_owed(shard)
+                && !reading.delivered.contains(probe)
+                && !was_too_late(*shard, *probe)
+                && !is_too_early(probe)
         })?;
         Some(format!("a follower is stuck: {reader:?} lacks {missed:?}"))
     })

@@ -33,6 +33,8 @@ pub struct Reading {
     pub resumes: Option<Until>,
     pub follows: bool,
     pub from_oldest: bool,
+    /// The first of the readers whose bookmarks it goes on from, or else itself.
+    pub root: ReaderId,
     pub began_at: sennit_wire::Time,
     /// It is not polled before this.
     pub lags_until: sennit_wire::Time,
@@ -165,6 +167,10 @@ impl World {
                 until: if follows { history::Until::Forever } else { history::Until::End },
             });
         }
+        let root = match told {
+            Some(history::Start::Bookmark { reader, .. }) => self.reading(ReaderId(reader as usize)).root,
+            _ => id,
+        };
         self.operations.readings.push(Reading {
             session,
             shards: ids.iter().filter(|shard| shard.is_numbered()).map(|shard| shard.number()).collect(),
@@ -175,6 +181,7 @@ impl World {
             resumes: None,
             follows,
             from_oldest: told == Some(history::Start::Oldest),
+            root,
             began_at: self.now,
             lags_until: self.now,
             admitted: self.checks.admissions.admitted_by(self.home_of(session)),
