@@ -11,6 +11,9 @@
 That was not enough. A region's share is of the room that older entries leave, and copies that awaited compaction counted as those, so its share shrank to a third of the margin. I first took that for an effect of the test's tiny disks,
 and lightened the test's load, but it failed again at the next change. So that share now does not bind near the margin, while no region is cut off and compaction may yet make room. The share of the whole disk still does. The test has its first load again.
 
+Seed 25150908 then showed that a tiny disk's own small writes can keep compaction busy without giving it headroom, so a few small records waited for over a second.
+After a tenth of a second copies now trickle on, at a rate that would take a third of the margin in the whole wait.
+
 **With other features.** See BUG-5401. An erasure's purge is compaction that always pays, and is not delayed.
 
 **Cost.** A nearly full disk may delay remote entries by 3 s. The script's heal took 4.0 s on a busy machine, and 2.2 s against 2.4 on a quiet one.
