@@ -37,6 +37,13 @@ New refusals made some forty tests force a step, or expect an error. The same mo
 - The second line of `an_append_that_is_never_answered_exits_with_three…` is now refused at the barrier, and no longer unknown.
 - `two_new_regions…` no longer has a region with an old cluster file, and BUG-3611's mended script may have lost its trigger.
 
+Three more tests were wrong by the documents. A model that had not written the changes read them, ran nothing, and agreed:
+
+- The checker, and the check for stuck followers, demanded entries that a clock set back had put before a reader's time (BUG-5210, seeds 1004, 1448 and 1752). No test of the checker shows that a skip which `BeforeStart` does not name still fails.
+  The reading refused a first form of the second change, which excused every origin that had delivered nothing. It did not see the form that replaced it.
+- The Go and Java test of guards raced a plain entry against them. It no longer shows that such an entry gets past a failing guard of its key, so that case needs a test again.
+- The upgrade from 0.7.0 committed the first region's offsets in every region. It is now stricter.
+
 Nobody has checked the later changes: the model `Wanted::AfterAndSince`, four tests of expired groups, one of named writers, and the scripts of BUG-5860 and 5922.
 
 ## Leads

@@ -16,6 +16,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - BUG-5401's fix on separate machines, and 5403's cost to a heal on a quiet one. No seed has a split that outlasts a share, or a thin link with many nodes.
 - `lifetimes` with unlike retentions, erasures and lost objects, and a property of Kafka's offsets that has overrules and restores on real nodes.
 - BUG-5931's script since its fix, whose cause is from reading. BUG-5909 was never reproduced. Several new waits have no test with a full disk, and each bug's file says which of its tests were seen to fail.
+- `.ci/run` whole on the last commit. Its steps ran apart, on several commits. `a_large_update_leaves_a_node_in_parts…` failed once on an overloaded machine, and is not traced.
 - Eased tests: those of a starved relay, a short retention and an idle broker are back. The others are not.
 
 **What the fixes leave:**
@@ -27,6 +28,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
   A group that is given the bookmark of a read from a time takes its places, and not its time (BUG-5210). A reader from `oldest` that stops before a hole's page resumes unchecked (BUG-5212). `group describe` says "is moving to" of a new group that awaits a region.
 - **Kafka.** Offsets that fall only by an overrule can go unnoticed in a changelog, or leave a refused standby with its group (BUG-5305). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
 - **`sennit append` now shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
+- **A start at a time** passes over all that a region appends while its clock is behind that time, until one of its entries is late enough, and says nothing (BUG-5210).
+- **The trickle of copies** to a disk without headroom (BUG-5402) has run only in the simulator.
 - **Costs that are not timed** in a release build: counting keys on a guarded shard (BUG-5205), and the queue of waiting appends (BUG-5901).
 
 ## From 0.7.0
