@@ -29,7 +29,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - **Kafka.** Offsets that fall only by an overrule can go unnoticed in a changelog, or leave a refused standby with its group (BUG-5305). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
 - **`sennit append` now shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
 - **A start at a time** passes over all that a region appends while its clock is behind that time, until one of its entries is late enough, and says nothing (BUG-5210).
-- **The trickle of copies** to a disk without headroom (BUG-5402) has run only in the simulator.
+- **The trickle of copies** to a disk without headroom (BUG-5402) has had no independent test. The bug's script still passes.
 - **Costs that are not timed** in a release build: counting keys on a guarded shard (BUG-5205), and the queue of waiting appends (BUG-5901).
 
 ## From 0.7.0
