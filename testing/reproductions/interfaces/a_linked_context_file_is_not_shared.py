@@ -1,7 +1,7 @@
 """A command replaces a `--context` or `--bookmark` that is a symbolic link, and never updates the file behind it.
 
 Two services share one context file, the first through a link in its own folder. The second then gets none of what the
-first has seen, so its payment is replayed before the order. Both exit with 0, even with `--no-create`.
+first has seen, so its payment is replayed before the order. Both exit with 0.
 Likewise a linked bookmark: once the link is made again, a reader with `--from end` skips entries.
 The control gives the files' own paths.
 """
@@ -25,16 +25,16 @@ def check(cluster):
     def data(*words):
         return [line.split("\t")[-1] for line in cluster.cli("read", *words).stdout.decode().splitlines()]
 
-    cluster.cli("append", "--shard", "3", "--no-create", "--context", linked("seen"), "order")
-    cluster.cli("--region", "far", "append", "--shard", "4", "--no-create", "--context", f"{cluster.top}/seen", "payment")
+    cluster.cli("append", "--shard", "3", "--context", linked("seen"), "order")
+    cluster.cli("--region", "far", "append", "--shard", "4", "--context", f"{cluster.top}/seen", "payment")
     time.sleep(3)
     replay = data("--shard", "3,4", "--region", "far")
     assert len(replay) == 2
     print("far replays", replay)
 
-    data("--shard", "5", "--from", "end", "--no-create", "--bookmark", linked("place"))
+    data("--shard", "5", "--from", "end", "--bookmark", linked("place"))
     cluster.cli("append", "--shard", "5", "between the runs")
-    resumed = data("--shard", "5", "--from", "end", "--no-create", "--bookmark", linked("place"))
+    resumed = data("--shard", "5", "--from", "end", "--bookmark", linked("place"))
     print("the second run gets", resumed)
     return replay != ["order", "payment"] or not resumed
 
