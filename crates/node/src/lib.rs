@@ -4,7 +4,7 @@
 //!            ┌▶ clients  requests and responses ────────┐           ┌▶ disk-log-N
 //! acceptor ──┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
 //! TLS, Hello └▶ bulk     shipping and repair ───────────┘  Server   ├▶ disk-read-N
-//!                                                                   └▶ bucket-read-N, bucket-write-N
+//!                                                                   └▶ bucket-read-N, bucket-write-N, bucket-poll-N
 //! ```
 //!
 //! Each name is a thread. The engine's is called `data`, and also serves the replication links. Waking a thread costs more

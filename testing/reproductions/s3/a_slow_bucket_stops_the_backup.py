@@ -4,10 +4,6 @@ Two regions of three nodes, 16 lanes, default settings, and five small appends a
 minutes a restore has only the first half minute, or nothing. `status` is healthy, though it warns of the lag. With `control`, answers take 0.5 s.
 
 docs/PROMISES.md, "Object storage": a restore loses "usually up to the last 40 s". docs/BUCKET.md asks only for a link of 10 Mbit/s.
-
-Cause, from reading: polls, surveys, uploads, checks and manifests share one queue of 8 threads (crates/node/src/engine/bucket_threads.rs:16).
-An object's check includes its wait in that queue and in the witnesses', and is given up after 60 s (`UPLOAD_CHECK_TIMEOUT`,
-crates/protocol/src/keep/archive/archivist.rs:518). The object is then uploaded again, which adds to the queue. A restore needs every stream.
 """
 
 import collections

@@ -13,6 +13,8 @@ use crate::shared::Shared;
 
 /// A read of one shard is a small request, so a replay of many needs as many at once as the protocol allows.
 const MAX_READ_THREADS: usize = 64;
+/// Every stream's next object waits for a chain of polls, so with a slow bucket they must not wait for each other too.
+const MAX_POLL_THREADS: usize = 256;
 const MAX_OTHER_THREADS: usize = 8;
 
 type Work = (BucketJob, Arc<RegionBucket>);
@@ -22,6 +24,7 @@ type Work = (BucketJob, Arc<RegionBucket>);
 pub struct BucketThreads {
     reads: Pool,
     backups: Pool,
+    polls: Pool,
     cleanups: Pool,
     bucket: Arc<RegionBucket>,
 }
@@ -43,6 +46,7 @@ impl BucketThreads {
         Ok(Self {
             reads: Pool::spawn("bucket-read", host, MAX_READ_THREADS)?,
             backups: Pool::spawn("bucket-write", host, MAX_OTHER_THREADS)?,
+            polls: Pool::spawn("bucket-poll", host, MAX_POLL_THREADS)?,
             cleanups: Pool::spawn("bucket-clean", host, MAX_OTHER_THREADS)?,
             bucket: Arc::new(RegionBucket::new(None)),
         })
@@ -56,6 +60,7 @@ impl BucketThreads {
         let pool = match job.queue() {
             BucketQueue::Read => &mut self.reads,
             BucketQueue::Backup => &mut self.backups,
+            BucketQueue::Poll => &mut self.polls,
             BucketQueue::Cleanup => &mut self.cleanups,
         };
         pool.submit((job, self.bucket.clone()));

@@ -90,8 +90,10 @@ pub struct BucketDone {
 pub enum BucketQueue {
     /// A reader waits for it.
     Read,
-    /// It keeps the backup up to date, or checks it.
+    /// It uploads or scrubs records, and has megabytes in memory.
     Backup,
+    /// It makes a few small requests, which the backup waits for. Each stream has a few of these at most.
+    Poll,
     /// It only frees room.
     Cleanup,
 }
@@ -101,7 +103,9 @@ impl BucketJob {
         match *self.task {
             Task::Read(..) => BucketQueue::Read,
             Task::Sweep(..) | Task::Examine(..) => BucketQueue::Cleanup,
-            _ => BucketQueue::Backup,
+            Task::Upload { .. } | Task::UploadPartial(..) | Task::Verify(..) => BucketQueue::Backup,
+            Task::TrimScan(..) | Task::Sample(..) => BucketQueue::Backup,
+            _ => BucketQueue::Poll,
         }
     }
 
