@@ -7,6 +7,7 @@ that. Here two topics have each shard trimmed at its own place, as Kafka's Delet
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import sennit
 from http_rig import create_settled, ok, run
@@ -37,9 +38,12 @@ def check(cluster):
             for number in range(SHARDS):
                 session.append(topic.shard(number), data)
     assert command("read", "--topic", "jobs,mail", "--group", "old") == 4 * SHARDS
-    for name in ("jobs", "mail"):
-        for shard in [f"{name}/{number}" for number in range(SHARDS)]:
-            ok(node, "POST", "/v1/trim", shards=shard, before=ok(node, "GET", "/v1/read", shards=shard, limit=1)["bookmark"])
+
+    def trim(shard):
+        ok(node, "POST", "/v1/trim", shards=shard, before=ok(node, "GET", "/v1/read", shards=shard, limit=1)["bookmark"])
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(trim, [f"{name}/{number}" for name in ("jobs", "mail") for number in range(SHARDS)]))
     left = command("read", "--topic", "jobs,mail", "--from", "oldest")
     assert left == 2 * SHARDS
     command("group", "reset", "old", "--to", "oldest")
