@@ -142,6 +142,18 @@ fn eager() -> Tuning {
     Tuning { batches_in_flight: 2, linger: std::time::Duration::ZERO, ..Tuning::default() }
 }
 
+/// BUG-6202. The lanes of a growth were placed, and a power cut came before any disk had that map.
+#[test]
+fn a_new_controllers_routes_are_taken_though_they_have_fewer_lanes() {
+    let mut script = Script::new(eager());
+    for (version, head, count) in [((1, 2), 0, 5), ((2, 1), 1, 3)] {
+        let lanes = vec![Route { generation: Generation(version.0), replicas: vec![NodeId(head)] }; count];
+        script.hear(Response::Routes(Box::new(Routes { version, lanes, ..Routes::default() })));
+    }
+    assert_eq!(script.client.routes().version, (2, 1));
+    assert_eq!(script.client.routes().lanes[0].replicas, [NodeId(1)]);
+}
+
 #[test]
 fn nothing_is_sent_before_the_region_has_told_its_time() {
     let mut script = Script::unmet(eager());
