@@ -10,10 +10,10 @@
 
 - One check says whether a region has all that it keeps (`client/src/status/copies.rs`): every lane serves, the bucket has just been checked and lacks nothing, and a node with a complete and confirmed range map finds every range on a running node. `retire` asks it of every survivor, before it stops appends and again before it retires. `drain` and `forget` use it too (BUG-5003).
 - For each stream, some survivor must have dropped no more than the leaving region (`retirement/kept.rs`). Equal retentions never drop at the same moment, so a survivor is excused if its present retention has passed those entries, and is no shorter. Comparing the settings alone would pass an operator who lengthens the survivor's retention after the refusal.
-- An independent test of that found a topic whose longer retention had reached one region late. So for each topic whose retention has ever changed, `retire` reads the oldest entry that is to stay, and asks the survivors for it (`retirement/topics.rs`). Comparing cutoffs would refuse needlessly, since each region's differ where no entry lies between them.
+- An independent test of that found a topic whose longer retention had reached one region late. So for each topic whose retention has ever changed, `retire` reads the regions' oldest entries (`retirement/topics.rs`, and BUG-6201). Comparing cutoffs would refuse needlessly, since each region's differ where no entry lies between them.
 - A new region takes over the trim of whichever living region has dropped least, as it did for a retired origin. That deletes the special case for living origins, and its timer.
 
-Explicit trims are not compared, but for those topics: the application has said that it needs those entries no more, and reports would need a row for each shard. An object that a survivor's bucket has lost unnoticed is not seen until its scrub.
+BUG-6204 added explicit trims. An object that a survivor's bucket has lost unnoticed is not seen until its scrub.
 
 | With | It does this |
 |---|---|

@@ -83,6 +83,7 @@ pub use self::op_context::{OpContext, Operation};
 pub use self::operation::PendingOp;
 pub(crate) use self::operation::Sleep;
 pub use self::page::Received;
+pub(crate) use self::read::FindTrims;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, TRIM_LEASE, Until};
 pub(crate) use self::read::{FindLandmark, Landmark, Passing, Salvage, SampleStamps, place_of};

@@ -1,8 +1,7 @@
 //! Whether a region that is to be retired keeps entries that no survivor does.
 //!
 //! Regions with the same retention never drop an entry at the same moment. So an entry is not missed if a survivor has
-//! dropped it under its present retention, and that is no shorter than the leaving region's. Nor is one that an
-//! application has trimmed.
+//! dropped it under its present retention, and that is no shorter than the leaving region's. [Trims](super::trims) are compared apart.
 
 use sennit_wire::{Origin, RegionSettings, Report, Stamp, Stream, StreamState};
 
@@ -61,6 +60,6 @@ fn is_due(origin: Origin, stamp: Stamp, survivor: &[Report], leaving: &[Report])
         && survivor.iter().any(|it| it.has_retain_bytes || it.age_horizon[origin] >= stamp)
 }
 
-pub(super) fn newest_settings(region: &[Report]) -> RegionSettings {
+fn newest_settings(region: &[Report]) -> RegionSettings {
     region.iter().map(|it| &it.settings).max_by_key(|it| it.revision).cloned().unwrap_or_default()
 }

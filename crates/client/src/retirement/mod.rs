@@ -15,6 +15,7 @@
 
 mod kept;
 mod topics;
+mod trims;
 
 use std::time::{Duration, SystemTime};
 
@@ -24,8 +25,9 @@ use sennit_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use self::kept::{kept_only_by, newest_settings};
-pub use self::topics::doubt_of_topics;
+use self::kept::kept_only_by;
+pub use self::topics::DoubtedTopics;
+pub use self::trims::doubt_of_trims;
 use crate::machine::{GatherReports, RunAdminCommand, region_name};
 use crate::status::RegionReports;
 use crate::{Client, OrderError, RetireError};
@@ -81,7 +83,11 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
         ) {
             let survey = Survey::new(leaving.cluster(), region, &reports);
             let staying = Vec::from_iter(survey.staying());
-            let doubt = doubt_of_topics(leaving, &newest_settings(survey.of(region)), &staying).await;
+            let mut doubt = clear_topics(leaving, &staying, timeout).await.err();
+            // A stopped region takes no trims, so the survivors' later ones must not keep it from being retired.
+            if doubt.is_none() && (step == Step::StopAppends || loss == Loss::Accept) {
+                doubt = doubt_of_trims(leaving, &staying).await;
+            }
             match (doubt, &mut step) {
                 (None, _) => {}
                 (Some(_), Step::Retire { outcome, .. }) if loss == Loss::Accept => {
@@ -109,6 +115,17 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
                 join_all(orders).await.into_iter().collect::<Result<(), _>>()?;
                 return Ok(outcome);
             }
+        }
+    }
+}
+
+/// Gives the leaving region's retention until the timeout to drop what the survivors' has.
+async fn clear_topics(leaving: &Client, survivors: &[Origin], timeout: Duration) -> Result<(), String> {
+    let (mut topics, began) = (DoubtedTopics::survey(leaving, survivors).await?, Instant::now());
+    loop {
+        match topics.clear(leaving).await {
+            Err(_) if began.elapsed() < timeout => sleep(POLL_INTERVAL).await,
+            outcome => return outcome,
         }
     }
 }

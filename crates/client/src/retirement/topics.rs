@@ -1,71 +1,87 @@
 //! Whether a region that is to be retired has entries of a topic that every survivor has dropped.
 //!
 //! A topic has the same retention everywhere, but regions hear of a change at different times. Reports cannot have a row
-//! for each topic, so this reads the oldest entry that the retention keeps, and asks the survivors for it.
+//! for each topic, so this reads where each survivor's entries begin, and looks for earlier ones in the leaving region.
+//! Regions never drop an entry at the same moment, so a doubt stands only if the leaving region goes on keeping it.
 
-use std::time::{Duration, SystemTime};
+use sennit_wire::{Origin, PerOrigin, Stamp};
 
-use sennit_wire::{Origin, RegionSettings, Retain, Stamp};
+use crate::{Client, Entry, Outage, ReadError, Reader, Start, Topic, Until};
 
-use crate::{Client, ReadError, Start, Topic, Until};
+/// The topics whose retention has ever changed, and that are still in doubt.
+pub struct DoubtedTopics(Vec<(Topic, Vec<Beginning>)>);
 
-/// Why `leaving` may have the only copy of some topic's entries. `settings` are its own.
-pub async fn doubt_of_topics(
-    leaving: &Client,
-    settings: &RegionSettings,
-    survivors: &[Origin],
-) -> Option<String> {
-    let topics = match leaving.topics().await {
-        Ok(topics) => topics,
-        Err(error) => return Some(format!("its topics cannot be listed: {error}")),
-    };
-    for topic in topics.iter().filter(|it| it.has_changed_retention()) {
-        let age = match topic.retain() {
-            Retain::Forever => None,
-            Retain::For(age) => Some(age),
-            // No entry is sure to stay for any time.
-            Retain::Default if settings.retain_bytes.is_some() => continue,
-            Retain::Default => settings.retain_age(),
-        };
-        match is_kept_elsewhere(leaving, survivors, topic, age).await {
-            Ok(true) => {}
-            Ok(false) => {
-                return Some(format!(
-                    "it keeps older entries of {} than any other region in reach does",
-                    topic.name()
-                ));
+/// Where a survivor's entries of a topic began when it was asked.
+struct Beginning {
+    first: Option<Stamp>,
+    /// It had no other entry up to here.
+    place: PerOrigin<Stamp>,
+}
+
+impl DoubtedTopics {
+    pub async fn survey(leaving: &Client, survivors: &[Origin]) -> Result<Self, String> {
+        let topics =
+            leaving.topics().await.map_err(|error| format!("its topics cannot be listed: {error}"))?;
+        let mut doubted = Vec::new();
+        for topic in topics.into_iter().filter(Topic::has_changed_retention) {
+            let mut beginnings = Vec::new();
+            for survivor in survivors {
+                let found = leaving.run_in(*survivor, |there| Beginning::find(there, topic.clone())).await;
+                beginnings.extend(found.transpose().map_err(|error| unreadable(&topic, &error))?);
             }
-            Err(error) => return Some(format!("{} cannot be read: {error}", topic.name())),
+            doubted.push((topic, beginnings));
         }
+        Ok(Self(doubted))
     }
-    None
+
+    /// Fails, with the reason, if `leaving` still has an entry that no survivor had.
+    pub async fn clear(&mut self, leaving: &Client) -> Result<(), String> {
+        'topics: while let Some((topic, beginnings)) = self.0.last() {
+            for beginning in beginnings {
+                if !beginning.is_preceded_in(leaving, topic).await.map_err(|it| unreadable(topic, &it))? {
+                    self.0.pop();
+                    continue 'topics;
+                }
+            }
+            return Err(format!(
+                "it keeps older entries of {} than any other region in reach does",
+                topic.name()
+            ));
+        }
+        Ok(())
+    }
 }
 
-async fn is_kept_elsewhere(
-    leaving: &Client,
-    survivors: &[Origin],
-    topic: &Topic,
-    age: Option<Duration>,
-) -> Result<bool, ReadError> {
-    // The last eighth of an age is left out, since those entries may expire between the reads.
-    let since = age.and_then(|age| SystemTime::now().checked_sub(age - age / 8));
-    let oldest = match first_stamp(leaving, topic, since.map_or(Start::Remains, Start::Time)).await {
-        Err(ReadError::Trimmed { .. }) => first_stamp(leaving, topic, Start::Remains).await?,
-        found => found?,
-    };
-    let Some(oldest) = oldest else { return Ok(true) };
-    for survivor in survivors {
-        let topic = topic.clone();
-        let ask = |there: Client| async move { first_stamp(&there, &topic, Start::Stamp(oldest)).await };
-        match leaving.run_in(*survivor, ask).await {
-            None | Some(Err(ReadError::Trimmed { .. })) => {}
-            Some(found) => return found.map(|_| true),
-        }
-    }
-    Ok(false)
+fn unreadable(topic: &Topic, error: &ReadError) -> String {
+    format!("{} cannot be read: {error}", topic.name())
 }
 
-async fn first_stamp(client: &Client, topic: &Topic, start: Start) -> Result<Option<Stamp>, ReadError> {
-    let mut reader = client.session().read([topic], start, Until::End).await?;
-    Ok(reader.next().await.transpose()?.map(|entry| entry.stamp))
+impl Beginning {
+    async fn find(survivor: Client, topic: Topic) -> Result<Self, ReadError> {
+        let mut reader = survivor.session().read([&topic], Start::Remains, Until::End).await?;
+        let first = reader.next().await.transpose()?.map(|entry| entry.stamp);
+        Ok(Self { first, place: reader.bookmark().lowest_place() })
+    }
+
+    async fn is_preceded_in(&self, leaving: &Client, topic: &Topic) -> Result<bool, ReadError> {
+        let mut reader = leaving.session().read([topic], Start::Remains, Until::End).await?;
+        while let Some(Entry { stamp, .. }) = next_entry(&mut reader).await? {
+            if stamp <= self.place[stamp.origin()] && Some(stamp) != self.first {
+                return Ok(true);
+            }
+            // Each region has an order of its own, so another origin's older entries may be yet to come.
+            if reader.bookmark().lowest_place().covers(&self.place) {
+                return Ok(false);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// A stopped region gives all that it has, and then an error in place of its end.
+pub(super) async fn next_entry(reader: &mut Reader) -> Result<Option<Entry>, ReadError> {
+    match reader.next().await {
+        Some(Err(ReadError::Outage(Outage::Stopped))) => Ok(None),
+        next => next.transpose(),
+    }
 }

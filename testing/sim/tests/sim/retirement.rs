@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use sennit::retirement::{Retirement, Step, doubt_of_topics};
-use sennit::{AppendError, Loss, Outage, Refused, Retain, RetireError, Retired};
+use sennit::retirement::{DoubtedTopics, Retirement, Step, doubt_of_trims};
+use sennit::{AppendError, Client, Loss, Outage, Refused, Retain, RetireError, Retired, Start, Topic, Until};
 use sennit_protocol::messages::HeadMessage;
-use sennit_sim::{AppendId, Death, Fate, Party, Shape, World};
+use sennit_sim::{AppendId, Death, Fate, Party, Process, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Report};
 
 const EAST: Origin = Origin(0);
@@ -340,6 +340,66 @@ fn a_region_is_not_retired_while_a_survivors_bucket_is_emptied() {
     assert_eq!(retire(&mut world, CENTRAL, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
 }
 
+async fn doubt_of_topics(leaving: Client) -> Option<String> {
+    DoubtedTopics::survey(&leaving, &[EAST]).await.unwrap().clear(&leaving).await.err()
+}
+
+/// Returns central's process, which reaches east too, and a topic whose retention was changed to that age.
+fn topic_with_new_age(world: &mut World, age: Duration) -> (Process, Topic) {
+    let central = world.new_process(CENTRAL);
+    world.let_reach(&central, EAST);
+    let client = central.client();
+    let topic = world.block_on(&central, async move {
+        client.create_topic_with("orders", 2, Retain::Forever).await.unwrap();
+        client.set_retention("orders", Retain::For(age)).await.unwrap();
+        client.topic("orders").await.unwrap()
+    });
+    (central, topic)
+}
+
+fn append_in(world: &mut World, region: Origin, topic: &Topic) {
+    let (process, topic) = (world.new_process(region), topic.clone());
+    let session = process.client().session();
+    world.block_on(&process, async move { session.append(&topic, "order").await.unwrap() });
+}
+
+/// BUG-6200.
+#[test]
+fn a_stopped_regions_topics_are_compared_too() {
+    for has_entry in [false, true] {
+        let mut world = World::healthy(Shape::plain(2));
+        let (central, topic) = topic_with_new_age(&mut world, 1000 * SECOND);
+        if has_entry {
+            append_in(&mut world, CENTRAL, &topic);
+        }
+        world.order(CENTRAL, AdminCommand::StopAppends);
+        world.run_for(2 * SECOND);
+        append_in(&mut world, EAST, &topic);
+        assert_eq!(world.block_on(&central, doubt_of_topics(central.client())), None);
+    }
+}
+
+/// BUG-6201. An age counts from an entry's arrival, so central keeps east's order for longer, and behind its own.
+#[test]
+fn a_region_has_the_only_copy_of_an_old_entry_until_it_drops_that_too() {
+    let mut world = World::healthy(Shape::plain(2));
+    let (central, topic) = topic_with_new_age(&mut world, 20 * SECOND);
+    world.isolate(CENTRAL);
+    append_in(&mut world, EAST, &topic);
+    world.run_for(10 * SECOND);
+    append_in(&mut world, CENTRAL, &topic);
+    world.mend_all();
+    world.run_for(16 * SECOND);
+    let leaving = central.client();
+    let (leaving, mut topics) = world.block_on(&central, async move {
+        let mut topics = DoubtedTopics::survey(&leaving, &[EAST]).await.unwrap();
+        assert!(topics.clear(&leaving).await.unwrap_err().starts_with("it keeps older entries of orders"));
+        (leaving, topics)
+    });
+    world.run_for(15 * SECOND);
+    assert_eq!(world.block_on(&central, async move { topics.clear(&leaving).await }), Ok(()));
+}
+
 /// BUG-5002. East goes by the old retention until the heal.
 #[test]
 fn a_region_that_alone_has_heard_of_a_longer_retention_in_time_has_the_only_copy() {
@@ -366,10 +426,35 @@ fn a_region_that_alone_has_heard_of_a_longer_retention_in_time_has_the_only_copy
         world.run_for(10 * SECOND);
         world.mend_all();
         world.run_for(3 * SECOND);
-        let doubt = world
-            .block_on(&central, async move { doubt_of_topics(&leaving, &Default::default(), &[EAST]).await });
+        let doubt = world.block_on(&central, doubt_of_topics(leaving));
         let expected =
             is_split.then_some("it keeps older entries of orders than any other region in reach does");
         assert_eq!(doubt.as_deref(), expected, "{first:?}");
     }
+}
+
+/// BUG-6204. A trim holds only in the region that was asked.
+#[test]
+fn a_region_that_keeps_what_the_others_have_trimmed_has_the_only_copy() {
+    let mut world = World::healthy(Shape { trims_shards: true, ..Shape::plain(2) });
+    let [east, central] = [EAST, CENTRAL].map(|region| world.new_process(region));
+    world.let_reach(&central, EAST);
+    let client = east.client();
+    world.block_on(&east, async move {
+        let topic = client.create_topic("orders", 2).await.unwrap();
+        client.session().append(topic.key("ann"), "order").await.unwrap();
+    });
+    let mut doubts = Vec::new();
+    for process in [&east, &central] {
+        world.run_for(SECOND);
+        let (session, leaving) = (process.client().session(), central.client());
+        world.block_on(process, async move {
+            let topic = session.client().topic("orders").await.unwrap();
+            let end = session.read([&topic], Start::End, Until::End).await.unwrap().bookmark();
+            session.trim([&topic], &end).await.unwrap();
+        });
+        world.run_for(2 * SECOND);
+        doubts.push(world.block_on(&central, async move { doubt_of_trims(&leaving, &[EAST]).await }));
+    }
+    assert!(matches!(&doubts[..], [Some(why), None] if why.contains("has trimmed")), "{doubts:?}");
 }

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Expired, Lane, NodeId, Origin, PerOrigin, Refusal, Request, Response, Selection,
-    Shard, SharedCutoff, Stamp, Stream, StreamState, Time, TopicId, shard_ranges,
+    Bookmark, BookmarkPart, Expired, KeyFilter, Lane, NodeId, Origin, PerOrigin, Refusal, Request, Response,
+    Selection, Shard, ShardSet, SharedCutoff, Stamp, Stream, StreamState, Time, TopicId, shard_ranges,
 };
 
 use super::holes::Holes;
-use crate::machine::OpContext;
+use super::scope::Scope;
+use crate::ReadError;
 use crate::machine::calls::{CallId, Target};
+use crate::machine::{OpContext, Operation};
 
 /// Asks where what is left of a reader's shards begins, in each of their streams.
 #[derive(Default)]
@@ -162,5 +164,27 @@ pub fn skip_cutoffs(bookmark: &mut Bookmark, cutoffs: Vec<SharedCutoff>) {
     };
     if let Ok(skipped) = Bookmark::join(&cutoffs.into_iter().map(piece).collect::<Vec<_>>()) {
         bookmark.advance_to(&skipped);
+    }
+}
+
+/// Gives how far trims, and not retention, have taken some shards.
+pub struct FindTrims(Scope, FindCutoffs);
+
+impl FindTrims {
+    pub fn new(shards: Vec<ShardSet>) -> Self {
+        Self(Scope(shards, KeyFilter::NONE), FindCutoffs::of_trims())
+    }
+}
+
+impl Operation for FindTrims {
+    type Output = Result<Vec<SharedCutoff>, ReadError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        let lanes = self.0.lanes(ctx.view);
+        lanes.and_then(|lanes| Ok(self.1.poll(ctx, &lanes)?)).transpose()
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        Err(ReadError::Unavailable(self.1.awaited().unwrap_or(ctx.view.layout.epoch_lane())))
     }
 }

@@ -35,6 +35,7 @@ use std::task::Poll;
 use sennit_wire::{Bookmark, EpochVector, KeyFilter, KeyMatch, ShardSet, Stamp, Time};
 
 pub use self::count::{CountEntries, Counted};
+pub(crate) use self::cutoffs::FindTrims;
 pub(super) use self::cutoffs::{FindCutoffs, skip_cutoffs};
 pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
