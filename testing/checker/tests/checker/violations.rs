@@ -120,6 +120,22 @@ fn a_tail_skips_what_began_after_it_opened() {
     script.gets(&[2]).follow(EAST, &[0], &[1, 2]).breaks(OneOrder);
 }
 
+/// BUG-5210. Only what the true logs put before its time is excused, and only at its start.
+#[test]
+fn a_reader_from_a_time_skips_what_is_not_before_its_start() {
+    let breaks_order = |before_start: &[u64], got: &[u64]| {
+        let mut script = Script::new();
+        script.reader(EAST, &[0], Start::Time, Until::Forever).append(9, EAST, &[0]).gets(&[9]);
+        script.append(1, FAR, &[0]).append(2, FAR, &[0]).append(3, FAR, &[0]);
+        before_start.iter().for_each(|&id| _ = script.mark(Event::BeforeStart { reader: 101, id }));
+        script.gets(got).follow(EAST, &[0], &[9, 1, 2, 3]).report().is_broken(OneOrder)
+    };
+    assert!(!breaks_order(&[1], &[2, 3]));
+    assert!(breaks_order(&[], &[2, 3]));
+    assert!(breaks_order(&[1], &[3]));
+    assert!(breaks_order(&[2], &[1, 3]));
+}
+
 #[test]
 fn a_pipeline_is_reordered_abroad() {
     let mut script = Script::new();
