@@ -1,4 +1,4 @@
-//! Whether a region that is to be retired keeps entries that no survivor does.
+//! Whether a region that is to be retired keeps entries that a survivor does not.
 //!
 //! Regions with the same retention never drop an entry at the same moment. So an entry is not missed if a survivor has
 //! dropped it under its present retention, and that is no shorter than the leaving region's. [Trims](super::trims) are compared apart.
@@ -28,8 +28,8 @@ impl Dropped {
     }
 }
 
-/// The origin of some entries that may be left only in `region`, whose reports are `leaving`.
-pub(super) fn kept_only_by(region: Origin, leaving: &[Report], survivors: &[&[Report]]) -> Option<Origin> {
+/// The origin of some entries that `region`, whose reports are `leaving`, keeps and the survivor may not.
+pub(super) fn kept_only_by(region: Origin, leaving: &[Report], survivor: &[Report]) -> Option<Origin> {
     let mut tips = leaving.iter().flat_map(|it| &it.replicas).flat_map(|replica| {
         let copies = replica.copies.iter().map(|it| (it.origin, it.tip));
         copies
@@ -38,14 +38,12 @@ pub(super) fn kept_only_by(region: Origin, leaving: &[Report], survivors: &[&[Re
     });
     let is_only_copy = |(stream, tip): &(Stream, StreamState)| {
         let own = Dropped::of(leaving, *stream).expect("the tip is a replica's");
-        let keeps_as_much = |survivor: &&[Report]| {
-            Dropped::of(survivor, *stream).is_some_and(|theirs| {
-                let has_dropped_more = theirs.trim.entries > own.trim.entries
-                    || theirs.expired.min(tip.entry_ceiling()) > own.newest();
-                !has_dropped_more || is_due(stream.origin, theirs.newest(), survivor, leaving)
-            })
-        };
-        tip.entries > own.trim.entries && !survivors.iter().any(keeps_as_much)
+        let keeps_as_much = Dropped::of(survivor, *stream).is_some_and(|theirs| {
+            let has_dropped_more = theirs.trim.entries > own.trim.entries
+                || theirs.expired.min(tip.entry_ceiling()) > own.newest();
+            !has_dropped_more || is_due(stream.origin, theirs.newest(), survivor, leaving)
+        });
+        tip.entries > own.trim.entries && !keeps_as_much
     };
     tips.find(is_only_copy).map(|(stream, _)| stream.origin)
 }

@@ -8,8 +8,8 @@
 //! 3. Every survivor admits those epochs.
 //! 4. Every survivor retires it.
 //!
-//! Before the first step and the last, every survivor must show that it [lacks nothing](crate::Doubt), and some survivor
-//! must still keep whatever the region does.
+//! Before the first step and the last, every survivor must show that it [lacks nothing](crate::Doubt), and one survivor
+//! must still keep all that the region does.
 //!
 //! The reports show how far this has got, so a second run takes up where the first was cut short. See journal/220.
 
@@ -82,11 +82,14 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
             (Step::StopAppends, Loss::Refuse) | (Step::Retire { outcome: Retired::Drained, .. }, _)
         ) {
             let survey = Survey::new(leaving.cluster(), region, &reports);
-            let staying = Vec::from_iter(survey.staying());
-            let mut doubt = clear_topics(leaving, &staying, timeout).await.err();
             // A stopped region takes no trims, so the survivors' later ones must not keep it from being retired.
-            if doubt.is_none() && (step == Step::StopAppends || loss == Loss::Accept) {
-                doubt = doubt_of_trims(leaving, &staying).await;
+            let compares_trims = step == Step::StopAppends || loss == Loss::Accept;
+            let mut doubt = None;
+            for heir in survey.heirs() {
+                doubt = compare(leaving, heir, compares_trims, timeout).await.err();
+                if doubt.is_none() {
+                    break;
+                }
             }
             match (doubt, &mut step) {
                 (None, _) => {}
@@ -119,9 +122,17 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
     }
 }
 
-/// Gives the leaving region's retention until the timeout to drop what the survivors' has.
-async fn clear_topics(leaving: &Client, survivors: &[Origin], timeout: Duration) -> Result<(), String> {
-    let (mut topics, began) = (DoubtedTopics::survey(leaving, survivors).await?, Instant::now());
+/// Fails, with the reason, if the survivor lacks some entry. The leaving region's retention has until the timeout to drop that too.
+async fn compare(
+    leaving: &Client,
+    survivor: Origin,
+    compares_trims: bool,
+    timeout: Duration,
+) -> Result<(), String> {
+    if compares_trims && let Some(doubt) = doubt_of_trims(leaving, survivor).await {
+        return Err(doubt);
+    }
+    let (mut topics, began) = (DoubtedTopics::survey(leaving, survivor).await?, Instant::now());
     loop {
         match topics.clear(leaving).await {
             Err(_) if began.elapsed() < timeout => sleep(POLL_INTERVAL).await,
@@ -325,8 +336,9 @@ impl<'a> Survey<'a> {
         if let Some(doubt) = self.survivors.iter().find_map(doubt_of) {
             return Some(doubt.to_string());
         }
-        let staying = self.staying().map(|it| self.of(it));
-        let origin = kept_only_by(self.region, self.of(self.region), &Vec::from_iter(staying))?;
+        let first = self.staying().next().map_or(&[][..], |it| self.of(it));
+        let origin = kept_only_by(self.region, self.of(self.region), first);
+        let origin = origin.filter(|_| self.heirs().next().is_none())?;
         Some(format!(
             "it keeps older entries from {} than any other region does. A region that is added with as long a retention \
              copies them",
@@ -334,7 +346,12 @@ impl<'a> Survey<'a> {
         ))
     }
 
-    /// The same, with only the survivors to which the region can be drained, if there are any.
+    /// The survivors that are staying, and whose own retention has taken nothing that the region keeps.
+    fn heirs(&self) -> impl Iterator<Item = Origin> {
+        self.staying().filter(|it| kept_only_by(self.region, self.of(self.region), self.of(*it)).is_none())
+    }
+
+    /// This survey, with only the survivors to which the region can be drained, if there are any.
     fn without_obstacles(&self) -> Option<Self> {
         let with = |survivors| Self { survivors, ..*self };
         let survivors =

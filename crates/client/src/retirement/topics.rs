@@ -1,7 +1,7 @@
-//! Whether a region that is to be retired has entries of a topic that every survivor has dropped.
+//! Whether a region that is to be retired has entries of a topic that a survivor has dropped.
 //!
 //! A topic has the same retention everywhere, but regions hear of a change at different times. Reports cannot have a row
-//! for each topic, so this reads where each survivor's entries begin, and looks for earlier ones in the leaving region.
+//! for each topic, so this reads where the survivor's entries begin, and looks for earlier ones in the leaving region.
 //! Regions never drop an entry at the same moment, so a doubt stands only if the leaving region goes on keeping it.
 
 use sennit_wire::{Origin, PerOrigin, Stamp};
@@ -9,7 +9,10 @@ use sennit_wire::{Origin, PerOrigin, Stamp};
 use crate::{Client, Entry, Outage, ReadError, Reader, Start, Topic, Until};
 
 /// The topics whose retention has ever changed, and that are still in doubt.
-pub struct DoubtedTopics(Vec<(Topic, Vec<Beginning>)>);
+pub struct DoubtedTopics {
+    survivor: String,
+    topics: Vec<(Topic, Beginning)>,
+}
 
 /// Where a survivor's entries of a topic began when it was asked.
 struct Beginning {
@@ -19,34 +22,29 @@ struct Beginning {
 }
 
 impl DoubtedTopics {
-    pub async fn survey(leaving: &Client, survivors: &[Origin]) -> Result<Self, String> {
-        let topics =
-            leaving.topics().await.map_err(|error| format!("its topics cannot be listed: {error}"))?;
-        let mut doubted = Vec::new();
-        for topic in topics.into_iter().filter(Topic::has_changed_retention) {
-            let mut beginnings = Vec::new();
-            for survivor in survivors {
-                let found = leaving.run_in(*survivor, |there| Beginning::find(there, topic.clone())).await;
-                beginnings.extend(found.transpose().map_err(|error| unreadable(&topic, &error))?);
-            }
-            doubted.push((topic, beginnings));
+    pub async fn survey(leaving: &Client, survivor: Origin) -> Result<Self, String> {
+        let all = leaving.topics().await.map_err(|error| format!("its topics cannot be listed: {error}"))?;
+        let (name, mut topics) = (leaving.region_name(survivor), Vec::new());
+        for topic in all.into_iter().filter(Topic::has_changed_retention) {
+            let found = leaving.run_in(survivor, |there| Beginning::find(there, topic.clone())).await;
+            let found = found.ok_or_else(|| format!("{name} is out of reach"))?;
+            let beginning = found.map_err(|error| unreadable(&topic, &error))?;
+            topics.push((topic, beginning));
         }
-        Ok(Self(doubted))
+        Ok(Self { survivor: name, topics })
     }
 
-    /// Fails, with the reason, if `leaving` still has an entry that no survivor had.
+    /// Fails, with the reason, if `leaving` still has an entry that the survivor lacked.
     pub async fn clear(&mut self, leaving: &Client) -> Result<(), String> {
-        'topics: while let Some((topic, beginnings)) = self.0.last() {
-            for beginning in beginnings {
-                if !beginning.is_preceded_in(leaving, topic).await.map_err(|it| unreadable(topic, &it))? {
-                    self.0.pop();
-                    continue 'topics;
-                }
+        while let Some((topic, beginning)) = self.topics.last() {
+            if beginning.is_preceded_in(leaving, topic).await.map_err(|error| unreadable(topic, &error))? {
+                return Err(format!(
+                    "it keeps older entries of {} than {} does",
+                    topic.name(),
+                    self.survivor
+                ));
             }
-            return Err(format!(
-                "it keeps older entries of {} than any other region in reach does",
-                topic.name()
-            ));
+            self.topics.pop();
         }
         Ok(())
     }

@@ -1,12 +1,12 @@
-//! Whether a region that is to be retired has entries that every survivor has trimmed.
+//! Whether a region that is to be retired has entries that a survivor has trimmed.
 //!
 //! A trim holds only in the region that was asked, so one region may be the others' archive. Cutoffs differ where no entry
-//! lies between them, so those are not compared. The leaving region is read for an entry behind the survivors' instead.
+//! lies between them, so those are not compared. The leaving region is read for an entry behind the survivor's instead.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use sennit_wire::{Origin, PerOrigin, Shard, ShardSet, SharedCutoff, Stamp};
+use sennit_wire::{KAFKA_GROUPS_TOPIC, Origin, PerOrigin, Shard, ShardSet, SharedCutoff, Stamp};
 
 use super::topics::next_entry;
 use crate::machine::FindTrims;
@@ -17,24 +17,15 @@ const TOPICS_AT_ONCE: usize = 64;
 
 type Cutoffs = BTreeMap<Shard, PerOrigin<Stamp>>;
 
-/// Why `leaving` may have the only copy of some trimmed entries.
-pub async fn doubt_of_trims(leaving: &Client, survivors: &[Origin]) -> Option<String> {
-    let mut everywhere = None::<Cutoffs>;
-    for survivor in survivors {
-        let Some(Ok(theirs)) = leaving.run_in(*survivor, find_trims).await else { continue };
-        let all = everywhere.get_or_insert_with(|| theirs.clone());
-        all.retain(|shard, _| theirs.contains_key(shard));
-        for (shard, place) in all {
-            leaving.origins().for_each(|origin| place[origin] = place[origin].min(theirs[shard][origin]));
-        }
-    }
-    let Some(everywhere) = everywhere else {
-        return (!survivors.is_empty()).then(|| "no other region can say what it has trimmed".into());
+/// Why `leaving` may have some entries that the survivor has trimmed.
+pub async fn doubt_of_trims(leaving: &Client, survivor: Origin) -> Option<String> {
+    let name = leaving.region_name(survivor);
+    let Some(Ok(theirs)) = leaving.run_in(survivor, find_trims).await else {
+        return Some(format!("{name} cannot say what it has trimmed"));
     };
-    match find_only_copy(leaving, everywhere).await {
-        Ok(shard) => shard.map(|shard| {
-            let name = leaving.shard_name(shard);
-            format!("it keeps entries of shard {name} that every other region in reach has trimmed")
+    match find_only_copy(leaving, theirs).await {
+        Ok(shard) => shard.map(|it| {
+            format!("it keeps entries of shard {} that {name} has trimmed", leaving.shard_name(it))
         }),
         Err(error) => Some(format!("its shards cannot be read: {error}")),
     }
@@ -60,11 +51,12 @@ async fn find_only_copy(leaving: &Client, mut theirs: Cutoffs) -> Result<Option<
     Ok(None)
 }
 
-/// It leaves out the system's topics, which each region trims for itself.
+/// It leaves out the logs of groups and snapshots, which each region trims for itself.
 async fn find_trims(client: Client) -> Result<Cutoffs, ReadError> {
     let lane = client.layout().epoch_lane();
     let topics = client.topics().await.map_err(|_| ReadError::Unavailable(lane))?;
-    let topics = topics.iter().filter(|it| !it.name().starts_with('_')).map(|it| vec![ShardSet::from(it)]);
+    let topics =
+        topics.iter().filter(|it| it.name() != KAFKA_GROUPS_TOPIC).map(|it| vec![ShardSet::from(it)]);
     let numbered = Vec::from_iter((0..client.cluster().shards).map(ShardSet::from));
     let lists = Vec::from_iter(topics.chain([numbered]).filter(|it| !it.is_empty()));
     let mut found = Cutoffs::new();

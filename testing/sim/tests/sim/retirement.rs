@@ -341,7 +341,7 @@ fn a_region_is_not_retired_while_a_survivors_bucket_is_emptied() {
 }
 
 async fn doubt_of_topics(leaving: Client) -> Option<String> {
-    DoubtedTopics::survey(&leaving, &[EAST]).await.unwrap().clear(&leaving).await.err()
+    DoubtedTopics::survey(&leaving, EAST).await.unwrap().clear(&leaving).await.err()
 }
 
 /// Returns central's process, which reaches east too, and a topic whose retention was changed to that age.
@@ -392,7 +392,7 @@ fn a_region_has_the_only_copy_of_an_old_entry_until_it_drops_that_too() {
     world.run_for(16 * SECOND);
     let leaving = central.client();
     let (leaving, mut topics) = world.block_on(&central, async move {
-        let mut topics = DoubtedTopics::survey(&leaving, &[EAST]).await.unwrap();
+        let mut topics = DoubtedTopics::survey(&leaving, EAST).await.unwrap();
         assert!(topics.clear(&leaving).await.unwrap_err().starts_with("it keeps older entries of orders"));
         (leaving, topics)
     });
@@ -427,8 +427,7 @@ fn a_region_that_alone_has_heard_of_a_longer_retention_in_time_has_the_only_copy
         world.mend_all();
         world.run_for(3 * SECOND);
         let doubt = world.block_on(&central, doubt_of_topics(leaving));
-        let expected =
-            is_split.then_some("it keeps older entries of orders than any other region in reach does");
+        let expected = is_split.then_some("it keeps older entries of orders than east does");
         assert_eq!(doubt.as_deref(), expected, "{first:?}");
     }
 }
@@ -441,7 +440,7 @@ fn a_region_that_keeps_what_the_others_have_trimmed_has_the_only_copy() {
     world.let_reach(&central, EAST);
     let client = east.client();
     world.block_on(&east, async move {
-        let topic = client.create_topic("orders", 2).await.unwrap();
+        let topic = client.create_topic("_orders", 2).await.unwrap();
         client.session().append(topic.key("ann"), "order").await.unwrap();
     });
     let mut doubts = Vec::new();
@@ -449,12 +448,12 @@ fn a_region_that_keeps_what_the_others_have_trimmed_has_the_only_copy() {
         world.run_for(SECOND);
         let (session, leaving) = (process.client().session(), central.client());
         world.block_on(process, async move {
-            let topic = session.client().topic("orders").await.unwrap();
+            let topic = session.client().topic("_orders").await.unwrap();
             let end = session.read([&topic], Start::End, Until::End).await.unwrap().bookmark();
             session.trim([&topic], &end).await.unwrap();
         });
         world.run_for(2 * SECOND);
-        doubts.push(world.block_on(&central, async move { doubt_of_trims(&leaving, &[EAST]).await }));
+        doubts.push(world.block_on(&central, async move { doubt_of_trims(&leaving, EAST).await }));
     }
     assert!(matches!(&doubts[..], [Some(why), None] if why.contains("has trimmed")), "{doubts:?}");
 }
