@@ -114,7 +114,8 @@ impl Admin {
                 self.confirm(format!(
                     "{} will go on without waiting for {node}. This assumes that, for every lane, some other \
                      replica that is up still has its own disk: not an empty one, nor a copy from a backup. \
-                     If that is so, nothing is lost. If not, entries that only {node} holds are lost. \
+                     If that is so, nothing is lost. If not, a lane that can tell waits to be overruled, \
+                     and any other loses the entries that only {node} holds. \
                      {node} rejoins by itself when it returns, and `sennit admin enlist {node}` undoes this",
                     client.region_name(origin)
                 ))?;

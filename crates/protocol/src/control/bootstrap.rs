@@ -266,11 +266,9 @@ impl Controller {
                 }
             }
         }
-        let mut expected = promised_by.clone();
-        expected.extend(map.nodes.keys().filter(|node| !map.is_loss_accepted(**node)));
         for (lane, position) in bootstrap.commits.into_iter() {
             if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
-                placement.require(position, &map.ancestry, |node| expected.contains(&node));
+                placement.require(position, &map.ancestry);
             }
         }
         // O17: the original may still exist, and be stopped. A few nodes move whenever machines are replaced.

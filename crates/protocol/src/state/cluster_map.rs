@@ -121,11 +121,10 @@ impl Placement {
         }
     }
 
-    /// C10: no head may open the lane without this record, which some node has heard to be committed. But to go on
-    /// without a member is to accept the loss of what only that one had.
-    pub fn require(&mut self, heard: Position, ancestry: &Ancestry, is_expected: impl Fn(NodeId) -> bool) {
-        if self.earlier.iter().chain([&self.replica_set]).flat_map(ReplicaSet::nodes).all(is_expected)
-            && heard.generation <= self.generation()
+    /// C10: no head may open the lane without this record, which some node has heard to be committed. Only an overrule
+    /// gives it up, since only that tells readers. Excluding or forgetting a member does not.
+    pub fn require(&mut self, heard: Position, ancestry: &Ancestry) {
+        if heard.generation <= self.generation()
             && ancestry.may_include(ControllerEpoch::of(heard.generation))
         {
             self.committed = self.committed.max(heard);
@@ -350,11 +349,6 @@ impl ClusterMap {
                 assert!(members.len() >= min_members, "C3: lane {lane} has only {members:?}");
             }
         }
-    }
-
-    /// Whether an operator has agreed to lose what only this node has. An automatic exclusion is no such agreement.
-    pub fn is_loss_accepted(&self, node: NodeId) -> bool {
-        self.is_forgotten(node) || self.excluded.get(&node) == Some(&Exclusion::Manual)
     }
 
     /// The generation that its controller counts from.

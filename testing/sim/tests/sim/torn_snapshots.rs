@@ -351,6 +351,36 @@ fn a_torn_lane_waits_though_the_region_starts_without_one_of_its_members() {
     }
 }
 
+/// BUG-5213. The only member that has a lane's half of a transfer stays down.
+#[test]
+fn a_lane_that_lacks_half_of_a_transfer_needs_an_overrule_though_its_intact_member_is_given_up() {
+    for give_up in [AdminCommand::Exclude, AdminCommand::Forget] {
+        let mut world = World::healthy(Shape::of(&[9], 3, 3));
+        world.run_for(30 * SECOND);
+        let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
+        let session = world.new_session(EAST);
+        let transfer = world.append(session, &[0, 1]);
+        world.await_append(transfer).unwrap();
+        let mut snapshots = torn(&world, earlier, &members);
+        snapshots.retain(|(node, _)| *node != members[2]);
+        world.crash(members[2]);
+        world.roll_back(&snapshots);
+        for _ in 0..10 {
+            world.order(EAST, give_up(members[2]));
+            world.run_for(SECOND);
+        }
+        assert_waits(world.status().to_string());
+        for _ in 0..5 {
+            world.order(EAST, AdminCommand::Overrule(Lane(0)));
+            world.run_for(SECOND);
+        }
+        let session = world.new_session(EAST);
+        let reader = world.read(session, &[0], Start::Beginning, Until::End);
+        world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+        assert!(matches!(world.reading(reader).ending, Some(Err(ReadError::Damaged { .. }))));
+    }
+}
+
 /// BUG-350.
 #[test]
 fn half_of_an_atomic_append_is_noticed_though_no_news_of_commits_arrives() {

@@ -130,7 +130,7 @@ impl Planner {
             {
                 // C10: the members may all have come back on old disks, while the other nodes ran on.
                 if let Some(heard) = ctx.known.remembered.commits.get(&lane) {
-                    placement.require(*heard, &map.ancestry, |node| !map.is_loss_accepted(node));
+                    placement.require(*heard, &map.ancestry);
                 }
                 placement.reconfigure(map.base(), members);
             }

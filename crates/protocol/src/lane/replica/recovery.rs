@@ -168,7 +168,7 @@ impl Recovery {
         }
         let Inquiry { began, heard } = self.inquiry.as_ref().expect("it has begun");
         for position in heard.values().flatten() {
-            self.placement.require(*position, &ctx.map.ancestry, |node| !ctx.map.is_loss_accepted(node));
+            self.placement.require(*position, &ctx.map.ancestry);
         }
         heard.values().all(Option::is_some) || ctx.now - *began >= INQUIRY_TIMEOUT
     }
