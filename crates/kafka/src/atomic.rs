@@ -34,7 +34,7 @@ impl Primaries {
     /// A client hears of a raise before any entry that follows it, so the topics that it remembers will usually do.
     pub async fn look_up(client: &Client, source: &Source, entries: &[Entry]) -> Result<Self, TopicError> {
         let mut topics = Vec::<Topic>::new();
-        for entry in entries.iter().filter(|entry| entry.shards().len() > 1 && entry.key().is_some()) {
+        for entry in entries.iter().filter(|entry| entry.shards().len() > 1 && entry.own_key().is_some()) {
             for copies in by_topic(entry).filter(|it| it.len() > 1 && it.iter().any(|it| source.has(*it))) {
                 if let Some(id) = copies[0].topic().filter(|id| topics.iter().all(|it| it.id() != *id)) {
                     topics.push(client.topic_with_id(id).await?);
@@ -65,7 +65,7 @@ impl Primaries {
 
     fn among(&self, entry: &Entry, copies: &[Shard]) -> Shard {
         let topic = self.topics.iter().find(|topic| copies[0].topic() == Some(topic.id()));
-        let of_key = topic.and_then(|topic| Some(topic.shard_of_key_at(entry.key()?, entry.stamp)));
+        let of_key = topic.and_then(|topic| Some(topic.shard_of_key_at(entry.own_key()?, entry.stamp)));
         of_key.filter(|shard| copies.contains(shard)).unwrap_or(copies[0])
     }
 }

@@ -38,7 +38,40 @@ struct BoxedDetails {
     /// The front of its payload, if that lists the keys that it named. Few do.
     named_keys: Option<Box<[u8]>>,
     metadata: Bytes,
+    shown_key: ShownKey,
     starts_anew: bool,
+}
+
+/// An entry's keys in a topic are those that placed it there. So a read by the key that a reader is shown always has the entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum ShownKey {
+    Own,
+    /// Its own key placed it in none of the topics that it was read from, and this one alone did.
+    Other(Box<[u8]>),
+    /// Several others did, or one of which only a hash is kept.
+    None,
+}
+
+impl ShownKey {
+    /// For a reader of this shard. `list` is [the front of a payload](split_named_keys).
+    fn on(shard: Shard, list: &[u8], metadata: &[u8]) -> Self {
+        let Some(own) = Decoded::new(metadata).key.map(KeyName::of) else { return Self::Own };
+        let here = decode_named_keys(list).filter(|(topic, _)| shard.topic() == Some(*topic));
+        match Vec::from_iter(here.map(|(_, name)| name))[..] {
+            ref names if names.is_empty() || names.contains(&own) => Self::Own,
+            [only] => only.key().map_or(Self::None, |key| Self::Other(key.into())),
+            _ => Self::None,
+        }
+    }
+
+    /// For a reader of both shards.
+    fn or(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Own, _) | (_, Self::Own) => Self::Own,
+            (one, other) if one == other => one,
+            _ => Self::None,
+        }
+    }
 }
 
 impl Entry {
@@ -66,14 +99,14 @@ impl Entry {
     ) -> Self {
         let mut entry = Self { stamp, data: payload, time_ms, details: EntryDetails::Plain(shard) };
         if spread.is_some() || !shard.is_numbered() {
-            entry.unpack(spread.map_or_else(|| Shards::from_slice(&[shard]), |spread| spread.shards));
+            entry.unpack(shard, spread.map_or_else(|| Shards::from_slice(&[shard]), |spread| spread.shards));
         }
         entry
     }
 
     /// A payload that is not in a topic's form is given whole, so that no writer can stop a topic's readers.
-    fn unpack(&mut self, shards: Shards) {
-        let (mut encoded, mut named_keys) = (Bytes::new(), None);
+    fn unpack(&mut self, shard: Shard, shards: Shards) {
+        let (mut encoded, mut named_keys) = (Bytes::new(), None::<Box<[u8]>>);
         if shards.iter().any(|shard| shard.topic().is_some())
             && let Ok((metadata, data)) = metadata::split_payload(&self.data)
         {
@@ -82,8 +115,11 @@ impl Entry {
             self.data.advance(self.data.len() - data.len());
         }
         if shards.len() > 1 || !encoded.is_empty() || named_keys.is_some() {
+            let shown_key =
+                named_keys.as_deref().map_or(ShownKey::Own, |list| ShownKey::on(shard, list, &encoded));
             self.details = EntryDetails::Boxed(Box::new(BoxedDetails {
                 shards,
+                shown_key,
                 named_keys,
                 metadata: encoded,
                 starts_anew: false,
@@ -116,7 +152,13 @@ impl Entry {
             EntryDetails::Plain(_) if !starts_anew => {}
             EntryDetails::Plain(shard) => {
                 let (shards, metadata) = (Shards::from_slice(&[*shard]), Bytes::new());
-                let details = BoxedDetails { shards, named_keys: None, metadata, starts_anew };
+                let details = BoxedDetails {
+                    shards,
+                    named_keys: None,
+                    metadata,
+                    shown_key: ShownKey::Own,
+                    starts_anew,
+                };
                 self.details = EntryDetails::Boxed(Box::new(details));
             }
         }
@@ -124,10 +166,10 @@ impl Entry {
 
     pub(in crate::machine) fn matches(&self, keys: &KeyFilter) -> KeyMatch {
         let list = self.list_of_keys().unwrap_or_default();
-        keys.judge(self.shards(), self.time_ms & UNRECORDED_KEYS == 0, list, self.key())
+        keys.judge(self.shards(), self.time_ms & UNRECORDED_KEYS == 0, list, self.own_key())
     }
 
-    /// The keys that it was appended to, besides its own.
+    /// The keys that it was appended to, besides [the one that is shown](Self::key).
     pub(crate) fn other_keys(&self) -> impl Iterator<Item = (TopicId, KeyName)> {
         let named = self.list_of_keys().into_iter().flat_map(decode_named_keys);
         named.filter(|(_, name)| Some(*name) != self.key().map(KeyName::of))
@@ -170,12 +212,34 @@ impl Entry {
         // A group's log has only the header of a commit, and the other shards have its result too.
         if self.bytes() < copy.bytes() {
             *self = copy;
+        } else if self.bytes() == copy.bytes()
+            && let (EntryDetails::Boxed(kept), EntryDetails::Boxed(other)) = (&mut self.details, copy.details)
+        {
+            kept.shown_key = std::mem::replace(&mut kept.shown_key, ShownKey::None).or(other.shown_key);
         }
         self.time_ms = latest_ms | self.time_ms & (UNCOUNTED | UNRECORDED_KEYS);
     }
 
+    /// The key that it was given. But if only another key placed it in the topics that are being read, it is that one. If
+    /// several did, or one of over 23 bytes, there is none.
     pub fn key(&self) -> Option<&[u8]> {
+        self.shown_key(self.own_key())
+    }
+
+    /// The key that it was given, which is the same for every reader.
+    #[doc(hidden)]
+    pub fn own_key(&self) -> Option<&[u8]> {
         Decoded::new(self.metadata()).key
+    }
+
+    #[inline]
+    fn shown_key<'a>(&'a self, own_key: Option<&'a [u8]>) -> Option<&'a [u8]> {
+        let EntryDetails::Boxed(details) = &self.details else { return own_key };
+        match &details.shown_key {
+            ShownKey::Own => own_key,
+            ShownKey::Other(key) => Some(key),
+            ShownKey::None => None,
+        }
     }
 
     /// Each name and value, in the order that they were given. It leaves out those of a [`RichEntry`] that are null or
@@ -211,7 +275,7 @@ impl Entry {
     pub fn to_rich(&self) -> RichEntry<&[u8]> {
         let decoded @ Decoded { key, is_null, timestamp_ms, .. } = Decoded::new(self.metadata());
         let data = (!is_null).then_some(&self.data[..]);
-        RichEntry { key, data, timestamp_ms, headers: shown_headers(decoded).collect() }
+        RichEntry { key: self.shown_key(key), data, timestamp_ms, headers: shown_headers(decoded).collect() }
     }
 
     /// What [`Run::mark_kafka_codec`](crate::Run::mark_kafka_codec) noted, or 0.

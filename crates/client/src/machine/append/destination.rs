@@ -61,6 +61,7 @@ impl ClientCore {
     /// Refuses an entry that a read by its key would lack. On each strict topic, it must go to a shard that can have the key.
     ///
     /// An entry has only one key, so it may go to a topic by other keys alone, if it goes by its own to another topic.
+    /// That topic's readers are then [not shown](crate::Entry::key) its own.
     /// Keys are compared by their hashes, since two that share a shard today may be parted by a raise.
     pub fn check_key(&self, to: &[Destination], key: &[u8]) -> Result<(), BadEntry> {
         let topic_of = |it: &Destination| self.known_topic(it.shard.topic()?);

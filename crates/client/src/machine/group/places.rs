@@ -169,7 +169,9 @@ impl Places {
 /// Those of an atomic entry's shards that its own key chose in these topics, ascending. Each topic must have been looked up
 /// since the entry was admitted. No later raise changes them.
 pub fn key_shards<'a>(entry: &Entry, topics: impl IntoIterator<Item = &'a Topic>) -> Shards {
-    let Some(key) = (entry.shards().len() > 1).then(|| entry.key()).flatten() else { return Shards::new() };
+    let Some(key) = (entry.shards().len() > 1).then(|| entry.own_key()).flatten() else {
+        return Shards::new();
+    };
     let mut shards = Shards::from_iter(topics.into_iter().map(|it| it.shard_of_key_at(key, entry.stamp)));
     shards.retain(|shard| entry.shards().contains(shard));
     shards.sort_unstable();
