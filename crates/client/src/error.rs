@@ -902,6 +902,11 @@ pub enum StateError {
     )]
     OtherHome { region: String },
     #[error(
+        "the log records that replicas in {region} make updates with another kind of declaration; declare the same, or stop \
+         every replica that updates the topic, and delete its `_home` topic"
+    )]
+    OtherDeclaration { region: String },
+    #[error(
         "the log has yet to record the topic's home, and that needs an answer from {region}; see `sennit status`"
     )]
     HomeUnsettled { region: String },
@@ -928,7 +933,10 @@ impl StateError {
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_retryable(),
             Self::HomeUnsettled { .. } => true,
-            Self::Undeclared | Self::NotOwner { .. } | Self::OtherHome { .. } => false,
+            Self::Undeclared
+            | Self::NotOwner { .. }
+            | Self::OtherHome { .. }
+            | Self::OtherDeclaration { .. } => false,
             Self::NoKeys | Self::Application(_) | Self::AfterAppend { .. } => false,
         }
     }

@@ -23,6 +23,7 @@ enum Declares {
     Home(Origin),
     /// A seat belongs to the region whose number is its name's first character.
     Owners,
+    Commuting,
 }
 
 #[derive(Debug, PartialEq)]
@@ -32,6 +33,7 @@ enum Sale {
     Undeclared,
     NotOwner,
     OtherHome,
+    OtherDeclaration,
     Unsettled,
 }
 
@@ -50,6 +52,7 @@ async fn open(client: Client, declares: Declares) -> StateMachine<Sold> {
     let hall = hall.unwrap();
     match declares {
         Declares::Nothing => hall,
+        Declares::Commuting => hall.across_regions(AcrossRegions::Commuting),
         Declares::Home(region) => hall.across_regions(AcrossRegions::home(client.region_name(region))),
         Declares::Owners => hall
             .across_regions(AcrossRegions::owners(move |_, key| client.region_name(Origin(key[0] - b'0')))),
@@ -63,6 +66,7 @@ async fn sell_with(hall: &mut StateMachine<Sold>, seats: &[&'static str]) -> Sal
         Err(StateError::Undeclared) => Sale::Undeclared,
         Err(StateError::NotOwner { .. }) => Sale::NotOwner,
         Err(StateError::OtherHome { .. }) => Sale::OtherHome,
+        Err(StateError::OtherDeclaration { .. }) => Sale::OtherDeclaration,
         Err(error @ StateError::HomeUnsettled { .. }) if error.is_retryable() => Sale::Unsettled,
         Err(error) => panic!("{error}"),
     }
@@ -347,4 +351,29 @@ fn owners_are_refused_outside_a_recorded_home() {
     world.run_for(SECOND);
     let process = world.new_process(WEST);
     assert_eq!(world.block_on(&process, sale(&process, Declares::Owners, "1b")), Sale::OtherHome);
+}
+
+/// BUG-5207.
+#[test]
+fn no_other_kind_of_declaration_is_taken_once_owners_have_made_an_update() {
+    let mut world = start(2);
+    assert_eq!(sell(&mut world, WEST, Declares::Owners, "1a"), Sale::Sold);
+    world.run_for(SECOND);
+    for unlike in [Declares::Home(EAST), Declares::Commuting] {
+        assert_eq!(sell(&mut world, EAST, unlike, "1b"), Sale::OtherDeclaration);
+    }
+    world.isolate(WEST);
+    assert_eq!(sell(&mut world, EAST, Declares::Owners, "0a"), Sale::Sold);
+    assert_eq!(sell(&mut world, WEST, Declares::Owners, "1b"), Sale::Sold);
+}
+
+/// BUG-5207. Neither has heard of the other when it begins.
+#[test]
+fn a_home_that_was_claimed_in_a_split_finds_the_owners_of_the_other_side() {
+    let mut world = start(2);
+    world.isolate(WEST);
+    assert_eq!(sell_as_home(&mut world, EAST, "1b"), Sale::Unsettled);
+    assert_eq!(sell(&mut world, WEST, Declares::Owners, "1a"), Sale::Sold);
+    heal(&mut world);
+    assert_eq!(sell_as_home(&mut world, EAST, "1b"), Sale::OtherDeclaration);
 }

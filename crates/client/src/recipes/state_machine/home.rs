@@ -7,8 +7,11 @@
 //! then on waits for nobody.
 //!
 //! A term ends when its winner is retired. Claims name their term, so that one which lost long ago cannot win the next.
+//!
+//! A region whose replicas share the topic, by owners or by updates that commute, records that too, and then reads the log. It
+//! waits for nobody. Either it finds the claim, or its record came before it admitted that, and the claimant finds the record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{Origin, Stamp, TopicId, Wire};
 
@@ -24,6 +27,28 @@ struct HomeRecord {
     topic: TopicId,
     term: u32,
     has_won: bool,
+}
+
+/// How several regions update one topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(super) enum Sharing {
+    #[wire(tag = 0)]
+    Owners,
+    #[wire(tag = 1)]
+    Commuting,
+}
+
+/// It is shorter than any [`HomeRecord`], so neither is taken for the other.
+#[derive(Clone, Copy, Debug, Wire)]
+struct SharingRecord {
+    topic: TopicId,
+    sharing: Sharing,
+}
+
+#[derive(Default)]
+struct Records {
+    terms: BTreeMap<u32, Term>,
+    sharers: BTreeSet<(Origin, Sharing)>,
 }
 
 #[derive(Default)]
@@ -54,18 +79,15 @@ struct HomeLog {
 
 /// Ends once the log records this region as the topic's home.
 pub(super) async fn settle(client: &Client, topic: &Topic) -> Result<(), StateError> {
-    let name = format!("{HOME_PREFIX}{}", topic.name());
-    let log = match client.describe_topic(&name).await {
-        Err(TopicError::Unknown(_)) => client.create_topic_with(&name, 1, Retain::Forever).await,
-        found => found,
-    };
-    let log = log.map_err(SnapshotError::from)?;
-    let (log, mut heard) = (HomeLog { session: client.session(), log, topic: topic.id() }, None);
+    let (log, mut heard) = (HomeLog::open(client, topic).await?, None);
+    let claim_of = |term, has_won| HomeRecord { topic: topic.id(), term, has_won };
     loop {
-        match log.standing().await? {
+        match log.standing(&log.read().await?, None).await? {
             Standing::Home => return Ok(()),
-            Standing::Unclaimed { term } => log.append(term, false).await?,
-            Standing::Leading { term, claim } if heard == Some(claim) => log.append(term, true).await?,
+            Standing::Unclaimed { term } => log.append(claim_of(term, false)).await?,
+            Standing::Leading { term, claim } if heard == Some(claim) => {
+                log.append(claim_of(term, true)).await?
+            }
             Standing::Leading { claim, .. } => {
                 let round_trip = client.shared().run(HearFromRegions::new(Some(claim.epoch()), None)).await;
                 round_trip.map_err(|region| StateError::HomeUnsettled { region })?;
@@ -75,25 +97,44 @@ pub(super) async fn settle(client: &Client, topic: &Topic) -> Result<(), StateEr
     }
 }
 
-/// Fails if another region is the topic's home, or has claimed to be. Its updates would not allow for this one's.
-pub(super) async fn expect_none_elsewhere(client: &Client, topic: &Topic) -> Result<(), StateError> {
-    let log = match client.describe_topic(&format!("{HOME_PREFIX}{}", topic.name())).await {
-        Err(TopicError::Unknown(_) | TopicError::BeingDeleted(_)) => return Ok(()),
-        found => found.map_err(SnapshotError::from)?,
-    };
-    HomeLog { session: client.session(), log, topic: topic.id() }.standing().await.map(drop)
+/// Ends once the log records that this region shares the topic in this way, and has no other region's unlike declaration.
+pub(super) async fn share(client: &Client, topic: &Topic, sharing: Sharing) -> Result<(), StateError> {
+    let log = HomeLog::open(client, topic).await?;
+    loop {
+        let records = log.read().await?;
+        log.standing(&records, Some(sharing)).await?;
+        if records.sharers.contains(&(client.origin(), sharing)) {
+            return Ok(());
+        }
+        log.append(SharingRecord { topic: topic.id(), sharing }).await?;
+    }
 }
 
 impl HomeLog {
-    /// It fails if another region has won, or leads.
-    async fn standing(&self) -> Result<Standing, StateError> {
-        let (client, terms) = (self.session.client(), self.read().await?);
+    async fn open(client: &Client, topic: &Topic) -> Result<Self, StateError> {
+        let name = format!("{HOME_PREFIX}{}", topic.name());
+        let log = match client.describe_topic(&name).await {
+            Err(TopicError::Unknown(_)) => client.create_topic_with(&name, 1, Retain::Forever).await,
+            found => found,
+        };
+        Ok(Self { session: client.session(), log: log.map_err(SnapshotError::from)?, topic: topic.id() })
+    }
+
+    /// It fails if another living region has won, or leads, or shares the topic in another way than `own`.
+    async fn standing(&self, records: &Records, own: Option<Sharing>) -> Result<Standing, StateError> {
+        let (client, Records { terms, sharers }) = (self.session.client(), records);
         let here = client.origin();
         if terms.values().any(|term| term.winner == Some(here)) {
             return Ok(Standing::Home);
         }
         let answers = client.shared().run(GatherReports::default()).await;
         let reports = Vec::from_iter(answers.into_iter().filter_map(|(_, report)| report));
+        let is_unlike = |&&(origin, sharing): &&(Origin, Sharing)| {
+            origin != here && Some(sharing) != own && !is_retired(&reports, origin)
+        };
+        if let Some((origin, _)) = sharers.iter().find(is_unlike) {
+            return Err(StateError::OtherDeclaration { region: client.region_name(*origin) });
+        }
         let mut number = 0;
         while let Some(term) = terms.get(&number) {
             let leader = self.leader(term).await?;
@@ -107,10 +148,13 @@ impl HomeLog {
         Ok(Standing::Unclaimed { term: number })
     }
 
-    async fn read(&self) -> Result<BTreeMap<u32, Term>, StateError> {
+    async fn read(&self) -> Result<Records, StateError> {
         let mut reader = self.session.read([&self.log], Start::Beginning, Until::End).await?;
-        let mut terms = BTreeMap::<u32, Term>::new();
+        let Records { mut terms, mut sharers } = Records::default();
         while let Some(entry) = reader.next().await.transpose()? {
+            let record =
+                SharingRecord::from_bytes(entry.data.clone()).ok().filter(|it| it.topic == self.topic);
+            sharers.extend(record.map(|it| (entry.stamp.origin(), it.sharing)));
             let record = HomeRecord::from_bytes(entry.data).ok().filter(|it| it.topic == self.topic);
             let Some(HomeRecord { term, has_won, .. }) = record else { continue };
             let (term, origin) = (terms.entry(term).or_default(), entry.stamp.origin());
@@ -119,7 +163,7 @@ impl HomeLog {
                 term.winner.get_or_insert(origin);
             }
         }
-        Ok(terms)
+        Ok(Records { terms, sharers })
     }
 
     /// The winner, or else the region that wins unless a claim is yet to arrive.
@@ -141,8 +185,8 @@ impl HomeLog {
         Ok(*last)
     }
 
-    async fn append(&self, term: u32, has_won: bool) -> Result<(), StateError> {
-        let (client, record) = (self.session.client(), HomeRecord { topic: self.topic, term, has_won });
+    async fn append(&self, record: impl Wire) -> Result<(), StateError> {
+        let client = self.session.client();
         match self.session.append(&self.log, record.to_bytes()).await {
             Ok(_) => Ok(()),
             Err(error) if error.is_definite() => Err(error.into()),

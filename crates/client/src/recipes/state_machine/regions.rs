@@ -3,17 +3,16 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 
-use super::home;
+use super::home::{self, Sharing};
 use crate::machine::HearFromRegions;
 use crate::{ApplicationError, Client, Conditions, StateError, Topic};
 
 /// How the updates of a [`StateMachine`](super::StateMachine) stay right in a cluster of several regions. Every replica of
-/// a topic that makes updates must declare the same.
+/// a topic that makes updates must declare the same. The log records each region's kind of declaration, so the token must grant
+/// reading and appending to the topic `_home.TOPIC`.
 pub enum AcrossRegions<S> {
     /// Only the region of this name makes updates. Its first update has the log record it as the topic's home, which waits
     /// for a round trip to every other region. It then needs no other, and stays the home until it is retired.
-    ///
-    /// The token must grant reading and appending to the topic `_home.TOPIC`.
     Home(String),
     /// Every region makes updates. Concurrent ones give the same state in any order, and none relies on what another
     /// region may be changing.
@@ -41,7 +40,7 @@ pub(super) struct RegionRule<S> {
     declared: Option<AcrossRegions<S>>,
     client: Client,
     topic: Topic,
-    /// The log records this region as the home, or else the replica declares none and has found none elsewhere.
+    /// The log records this region's declaration, and had no other region's that is unlike it.
     is_admitted: AtomicBool,
     /// Of the first so many regions, all but this one are retired.
     alone_among: AtomicU8,
@@ -67,8 +66,10 @@ impl<S> RegionRule<S> {
                 home::settle(&self.client, &self.topic).await?;
                 self.is_admitted.store(true, SeqCst);
             }
-            Some(_) if !self.is_admitted.load(SeqCst) => {
-                home::expect_none_elsewhere(&self.client, &self.topic).await?;
+            Some(declared) if !self.is_admitted.load(SeqCst) => {
+                let has_owners = matches!(declared, AcrossRegions::Owners(_));
+                let sharing = if has_owners { Sharing::Owners } else { Sharing::Commuting };
+                home::share(&self.client, &self.topic, sharing).await?;
                 self.is_admitted.store(true, SeqCst);
             }
             _ => {}
