@@ -80,6 +80,10 @@ impl AppendKey {
         Self { hash: hash(name.as_ref()), made: None }
     }
 
+    pub(crate) fn date(&self) -> Stamp {
+        self.made.map_or(UNDATED, |made| made.since)
+    }
+
     /// A key as a person or a script gives it: a printed key, or `undated:NAME` for [`Self::undated`]. A bare name is an
     /// error, since nobody should get a key that can duplicate without asking for one.
     pub fn from_text(text: &str) -> Result<Self, Malformed> {

@@ -267,12 +267,17 @@ impl ClientCore {
 
     /// A key that no other append has, and that knows when, where and with which token it was made.
     pub fn new_key(&mut self) -> AppendKey {
+        self.new_key_after(sennit_wire::Stamp::ZERO)
+    }
+
+    /// `heard` is a stamp that the region has shown to another client.
+    pub(crate) fn new_key_after(&mut self, heard: sennit_wire::Stamp) -> AppendKey {
         self.appends.keys_made += 1;
         let unique = [self.appends.own.key, self.appends.keys_made].map(u64::to_le_bytes);
         AppendKey::new(
             key::hash(unique.as_flattened()),
             self.view.origin,
-            self.view.after,
+            self.view.after.max(heard),
             self.appends.token,
         )
     }
