@@ -2,6 +2,7 @@ package sennit
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -123,6 +124,7 @@ func (b *batch) hasRoom(bytes, weight int) bool {
 }
 
 func (s *Session) drain(topic string, q *queue) {
+	var lastSuccess time.Time
 	for {
 		s.mu.Lock()
 		if len(q.batches) == 0 {
@@ -135,10 +137,13 @@ func (s *Session) drain(topic string, q *queue) {
 		s.mu.Unlock()
 		close(b.taken)
 		// In an outage, each batch would otherwise add its timeout to the wait of those behind it.
-		if time.Since(b.newest) > s.client.config.Timeout {
+		if min(time.Since(b.newest), time.Since(lastSuccess)) > s.client.config.Timeout {
 			fail(b.items, &Error{Code: "unavailable", Message: "it timed out behind earlier appends", Retryable: true})
 		} else {
 			s.deliver(topic, b.body, b.items)
+			if slices.ContainsFunc(b.items, func(it item) bool { return it.stamp != "" }) {
+				lastSuccess = time.Now()
+			}
 		}
 		b.body = nil
 		close(b.done)

@@ -166,6 +166,10 @@ func (c *Client) retry(ctx context.Context, try func(attempt) *Error) *Error {
 			return err
 		}
 		c.passOver(node)
+		// A quota only slows a client.
+		if err.Code == "throttled" {
+			deadline, pause = time.Now().Add(c.config.Timeout), longestPause
+		}
 		isSilent := errors.Is(err, errSilent)
 		if isSilent {
 			patience *= 2

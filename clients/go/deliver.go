@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/url"
 	"slices"
+	"time"
 )
 
 // An item is one entry of a batch, and what its attempts have shown.
@@ -46,8 +47,12 @@ func (s *Session) deliver(topic string, body []byte, items []item) {
 		body:           body[items[0].start:items[len(items)-1].end],
 	}
 	err = s.client.retry(ctx, func(a attempt) *Error {
-		answer := &problem{}
+		answer, began := &problem{}, time.Now()
 		err := s.client.exchange(ctx, a, r, answer)
+		// A quota has held the answer, and each node has a quota of its own.
+		if time.Since(began) > firstPatience {
+			s.client.passOver(a.node)
+		}
 		if err != nil {
 			answer = &problem{}
 			if err.batch != nil {

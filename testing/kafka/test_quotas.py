@@ -69,3 +69,22 @@ def test_a_flood_is_slowed_and_told_so_and_loses_nothing(secure: Cluster, is_ide
     assert_held(began, delays)
     with suppress(KafkaException):
         consumer.close()
+
+
+def test_a_record_over_its_quota_is_stored_while_its_answer_waits(secure: Cluster) -> None:
+    """BUG-5220. A record that waited could land long after its producer had died."""
+    topic, acknowledged = secure.create_topic(), []
+    login = limited_login(secure, topic, [])
+    secure.run("token", "quota", topic, "--append", 40_000)
+    secure.wait_until_healthy()
+    producer = Producer(login)
+    producer.produce(topic, os.urandom(900_000).hex()[:900_000])
+    assert producer.flush(PATIENCE_S) == 0
+    producer.produce(topic, b"held", on_delivery=lambda error, _: acknowledged.append(error))
+    deadline = time.monotonic() + PATIENCE_S
+    while "held" not in secure.run("read", "--topic", topic) and time.monotonic() < deadline:
+        producer.poll(0.1)
+    producer.poll(1)
+    assert acknowledged == []
+    secure.run("token", "quota", topic, "--append", "unlimited")
+    assert producer.flush(PATIENCE_S) == 0 and acknowledged == [None]

@@ -38,7 +38,7 @@ pub use departure::Departure;
 pub use descriptors::{file_limit, has_files_to_spare};
 pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host, KAFKA_GROUPS_TOPIC};
-pub use meter::{Meter, Passage, Traffic};
+pub use meter::{Loan, MAX_CREDIT, Meter, Passage, Traffic};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
 pub use refusals::Refusals;
 pub use sennit::machine::CALLERS_PATIENCE;

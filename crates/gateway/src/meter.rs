@@ -4,6 +4,9 @@
 //! Action: once its bucket is empty, its connections queue, and share the rate equally.
 //! Gauge:  `sennit_token_throttled_seconds_total`.
 //! See:    journal/780.
+//!
+//! An append that waited could land long after its caller had died, against promise 7. The native port asks for signs of life,
+//! but HTTP and Kafka's protocol have none. So their appends pass at once on a [`Loan`], and it is the answer that waits.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +20,8 @@ use crate::fair_lock::{FairGuard, FairLock, Flow};
 
 /// A token may save up what its quota allows in this long.
 const BURST: Duration = Duration::from_millis(500);
+/// A token that is this far behind its quota gets no more loans.
+pub const MAX_CREDIT: Duration = Duration::from_secs(30);
 /// A wait is at least this long, so that a flood of small requests passes in batches.
 const MIN_SLEEP: Duration = Duration::from_millis(4);
 /// The quota may have been raised meanwhile.
@@ -45,6 +50,8 @@ struct Gate {
     created: Instant,
     /// Only its holder watches the bucket. The others wait.
     queue: FairLock,
+    /// What has passed on loans, and has yet to be charged.
+    lent_bytes: AtomicU64,
     bytes: AtomicU64,
     throttled_us: AtomicU64,
 }
@@ -56,11 +63,17 @@ pub struct Passage<'a> {
     _first: Option<FairGuard>,
 }
 
+/// Bytes of appends that have passed ahead of the quota. Dropping it charges them, whether or not they have had their turn.
+pub struct Loan {
+    meter: Meter,
+    bytes: usize,
+}
+
 impl Default for Gate {
     fn default() -> Self {
-        let (bytes_per_s, queue, bytes, throttled_us) = Default::default();
+        let (bytes_per_s, queue, lent_bytes, bytes, throttled_us) = Default::default();
         let bucket = Mutex::new(TokenBucket::FULL);
-        Self { bytes_per_s, bucket, created: Instant::now(), queue, bytes, throttled_us }
+        Self { bytes_per_s, bucket, created: Instant::now(), queue, lent_bytes, bytes, throttled_us }
     }
 }
 
@@ -140,6 +153,22 @@ impl Meter {
         true
     }
 
+    /// For how long the quota takes to pay for so many bytes.
+    pub fn cost(&self, traffic: Traffic, bytes: usize) -> Duration {
+        self.quota(traffic).map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate as f64))
+    }
+
+    /// Lets an append pass now, unless the token is [too far behind](MAX_CREDIT).
+    pub fn lend(&self, bytes: usize) -> Option<Loan> {
+        let gate = self.gate(Traffic::Appends)?;
+        let lent_before = gate.lent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        if gate.debt() + self.cost(Traffic::Appends, lent_before as usize) > MAX_CREDIT {
+            gate.lent_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
+            return None;
+        }
+        Some(Loan { meter: self.clone(), bytes })
+    }
+
     /// Waits until the bytes may pass, and then [charges](Self::charge) them. It is safe to cancel.
     pub async fn admit(&self, traffic: Traffic, bytes: usize) -> Duration {
         self.passage(traffic, bytes).await.charge(bytes)
@@ -180,6 +209,28 @@ impl Passage<'_> {
     }
 }
 
+impl Loan {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Waits for as long as the append itself would have.
+    pub async fn repay(self) {
+        let meter = self.meter.clone();
+        let _turn = meter.passage(Traffic::Appends, self.bytes).await;
+        drop(self);
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.meter.charge(Traffic::Appends, self.bytes);
+        if let Some(gate) = self.meter.gate(Traffic::Appends) {
+            gate.lent_bytes.fetch_sub(self.bytes as u64, Ordering::Relaxed);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
@@ -206,6 +257,20 @@ mod tests {
         assert!(passed.iter().all(|it| (235_000..=305_000).contains(it)), "{passed:?}");
         assert!((1_049_000..=1_059_000).contains(&meter.bytes(Traffic::Appends)));
         assert!(meter.try_admit(Traffic::Reads, 1 << 30) && meter.try_admit(Traffic::Reads, 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_hangs_up_on_its_loans_gains_only_the_credit() {
+        let meter = Meter::counting();
+        meter.set_quota(Traffic::Appends, Some(1000));
+        let loans = Vec::from_iter(std::iter::from_fn(|| meter.lend(1000)));
+        assert_eq!(loans.len(), 31);
+        drop(loans);
+        assert!(meter.lend(1).is_none() && meter.bytes(Traffic::Appends) == 31_000);
+        sleep(Duration::from_secs(1)).await;
+        let began = Instant::now();
+        meter.lend(1).unwrap().repay().await;
+        assert_eq!(began.elapsed().as_secs(), 29);
     }
 
     #[tokio::test(start_paused = true)]

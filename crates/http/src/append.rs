@@ -60,7 +60,7 @@ pub async fn append(
         };
         let key = key.map(parse_key).transpose()?.map(|(BatchKey::Checked(key) | BatchKey::Unique(key))| key);
         let metadata = parse_metadata(own_key, &entry_headers, &headers)?;
-        let session = caller.session(&contexts).await?;
+        let session = caller.session_to_append(&contexts).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let OwnTerms { shards, conditions } =
             Target::new(&caller, shards).resolve(metadata.key.as_deref(), terms).await?;
@@ -90,7 +90,7 @@ pub async fn follow_region(session: &Session, contexts: &[String]) -> Result<(),
 }
 
 pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
-    let key = caller.client().await?.new_key();
+    let key = caller.client().await?.new_key_without_blocking().await;
     Ok(Json(json!({ "key": key.to_string() })))
 }
 

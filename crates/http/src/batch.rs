@@ -71,7 +71,7 @@ pub async fn append(
         if headers.contains_key("sennit-header") {
             return Err(Problem::bad_request("in a batch, each entry has its own `headers`"));
         }
-        let session = caller.session(&contexts).await?;
+        let session = caller.session_to_append(&contexts).await?;
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let bytes = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES).min(MAX_BODY_BYTES);
         let is_binary = binary::is_named_by(&headers, CONTENT_TYPE);

@@ -8,7 +8,7 @@ use axum::body::{HttpBody, to_bytes};
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::Response;
 use futures::future::{AbortHandle, try_join_all};
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use crate::HttpState;
 use crate::problem::Problem;
 use crate::read::page_body;
 use crate::threads::{self, ThreadState};
-use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
+use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT, MAX_WAIT_BEFORE_APPEND};
 
 /// How far each reader fetches ahead.
 const READER_BYTES: usize = 2 << 20;
@@ -176,6 +176,20 @@ impl HttpCaller {
         let contexts = texts.map(str::parse).collect::<Result<Vec<Context>, _>>()?;
         let session = self.client().await?.session_at(self.pace.clone());
         try_join_all(contexts.iter().map(|context| session.follow(context))).await?;
+        Ok(session)
+    }
+
+    /// The same, for an append. The caller could die during a long wait for another region, and its entry would then land over its
+    /// successor's. So it is asked to send the request again, which shows that it is alive.
+    pub async fn session_to_append(&self, lists: &[String]) -> Result<Session, Problem> {
+        let (here, began) = (self.client().await?.origin(), Instant::now());
+        let session = self.session(lists).await?;
+        let is_remote = || session.context().seen.iter().any(|(origin, _)| origin != here);
+        if began.elapsed() >= MAX_WAIT_BEFORE_APPEND && is_remote() {
+            let message =
+                "this region caught up with the context only after a long wait; send the request again";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_yet_here", message));
+        }
         Ok(session)
     }
 

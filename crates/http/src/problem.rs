@@ -107,6 +107,11 @@ impl Problem {
         )
     }
 
+    pub fn throttled() -> Self {
+        let message = "this token is too far behind its quota on this node; wait, and send the request again";
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "throttled", message)
+    }
+
     pub fn is_retryable(&self) -> bool {
         self.retryable
     }

@@ -1,16 +1,21 @@
-//! Holding a caller to its token's [quotas](sennit_gateway::Meter). An append waits before its body is read, and the
-//! answer to a read is sent slowly. Neither wait counts toward a timeout of the node's.
+//! Holding a caller to its token's [quotas](sennit_gateway::Meter). An append is carried out at once, and its answer waits.
+//! The answer to a read is sent slowly. Neither wait counts toward a timeout of the node's.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::Request;
+use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
 use hyper::body::{Frame, Incoming, SizeHint};
-use sennit_gateway::{Meter, Traffic};
+use sennit_gateway::{Loan, Meter, Traffic};
+use tokio::time::timeout;
+
+use crate::problem::Problem;
+use crate::timeouts::{HELD_ANSWER_INTERVAL, HTTP_CALLER_TIMEOUT};
 
 /// No more is charged on the word of `Content-Length`, or a mistaken one could stop the token for hours.
 const MAX_PREPAID_BYTES: usize = 4 << 20;
@@ -21,19 +26,26 @@ const PIECE_BYTES: usize = 32 << 10;
 /// One request's part in its token's quotas.
 pub struct Metering {
     meter: Meter,
-    /// What is known of it beforehand, if it appends.
-    append_bytes: Option<usize>,
+    loan: Option<Loan>,
     is_read: bool,
 }
 
 impl Metering {
-    pub fn begin(meter: Meter, request: Request<Incoming>) -> (Self, Request<Body>) {
+    /// Gives the request's body back, if the token is too far behind its quota.
+    pub fn begin(meter: Meter, request: Request<Incoming>) -> Result<(Self, Request<Body>), Incoming> {
         meter.count_requests(1);
         let (path, size) = (request.uri().path(), request.body().size_hint());
         let prepaid_bytes = size.lower().min(MAX_PREPAID_BYTES as u64) as usize;
         // An entry's key, tags and headers are in the query.
         let append_bytes = (path.starts_with("/v1/append") || size.exact() != Some(0))
             .then(|| prepaid_bytes + request.uri().query().map_or(0, str::len));
+        let loan = match append_bytes.filter(|bytes| !meter.try_admit(Traffic::Appends, *bytes)) {
+            Some(bytes) => match meter.lend(bytes) {
+                None => return Err(request.into_body()),
+                loan => loan,
+            },
+            None => None,
+        };
         let is_read = match Vec::from_iter(path.split('/'))[..] {
             [_, "v1", "read" | "follow"] | [_, "v1", "groups", _, "members", _, "read"] => true,
             [_, "v1", "snapshots", _, last] => last == "data",
@@ -43,21 +55,40 @@ impl Metering {
             true => Body::new(body),
             false => Body::new(Charged { body, meter: meter.clone(), prepaid_bytes }),
         });
-        (Self { meter, append_bytes, is_read }, request)
+        Ok((Self { meter, loan, is_read }, request))
     }
 
-    pub async fn admit(&self) {
-        if let Some(bytes) = self.append_bytes {
-            self.meter.admit(Traffic::Appends, bytes).await;
+    pub async fn pace(self, response: Response) -> Response {
+        if let Some(loan) = self.loan {
+            return hold(response, loan).await;
         }
-    }
-
-    pub fn pace(self, response: Response) -> Response {
         if !self.is_read || !self.meter.is_counting() || !response.status().is_success() {
             return response;
         }
         response.map(|body| Body::new(Paced { body, meter: self.meter, rest: Bytes::new(), waiting: None }))
     }
+}
+
+/// Reads the body first, since a caller that is still sending would see only a broken connection.
+pub async fn refuse(body: Incoming) -> Problem {
+    let pieces = Body::new(body).into_data_stream().take_while(|piece| std::future::ready(piece.is_ok()));
+    timeout(HTTP_CALLER_TIMEOUT, pieces.count()).await.ok();
+    Problem::throttled()
+}
+
+/// Keeps an answer until its loan is repaid. A long wait begins it with spaces, which JSON allows, so that the node does not seem dead.
+async fn hold(response: Response, loan: Loan) -> Response {
+    let mut repaid = loan.repay().boxed();
+    if timeout(HELD_ANSWER_INTERVAL, &mut repaid).await.is_ok() {
+        return response;
+    }
+    let spaces = stream::unfold(repaid, async |mut repaid| {
+        let is_held = timeout(HELD_ANSWER_INTERVAL, &mut repaid).await.is_err();
+        is_held.then_some((Ok(Bytes::from_static(b" ")), repaid))
+    });
+    let (mut head, body) = response.into_parts();
+    head.headers.remove(CONTENT_LENGTH);
+    Response::from_parts(head, Body::from_stream(spaces.chain(body.into_data_stream())))
 }
 
 /// A request's body, which is charged as it is read.

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::caller::HttpCaller;
 use crate::isolation::isolate;
 use crate::problem::Problem;
-use crate::quota::Metering;
+use crate::quota::{self, Metering};
 use crate::threads::{Job, Movable, Standing};
 use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_HANDLER_DEADLINE, HTTP_REVOCATION_INTERVAL};
 use crate::{HttpState, connection, fields, stream};
@@ -97,11 +97,18 @@ async fn serve_connection(
             (request.method().is_safe(), request.headers().contains_key("idempotency-key"));
         let is_droppable = !is_safe && !settles_itself(request.uri().path());
         let meter = caller.as_ref().map(|it| it.authorization().meter.clone()).unwrap_or_default();
-        let (metering, request) = Metering::begin(meter, request);
-        let handler = router.call(request);
+        let is_append = request.uri().path().starts_with("/v1/append");
+        let begun =
+            Metering::begin(meter, request).map(|(metering, request)| (metering, router.call(request)));
         let (permit, standing) = (&permit, &standing);
         async move {
-            metering.admit().await;
+            let (metering, handler) = match begun {
+                Ok(begun) => begun,
+                Err(body) if is_append => {
+                    return Ok(quota::refuse(body).await.of_append(is_keyed).into_response());
+                }
+                Err(body) => return Ok(quota::refuse(body).await.into_response()),
+            };
             let handler = async {
                 let Ok(response) = match &caller {
                     Ok(caller) if is_droppable => caller.while_awaited(handler).await?,
@@ -130,7 +137,7 @@ async fn serve_connection(
             if is_stranger || is_following {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(metering.pace(response))
+            Ok::<_, Infallible>(metering.pace(response).await)
         }
     });
     // A response that its caller does not take is never polled, and so cannot itself notice a revocation.

@@ -43,3 +43,7 @@ pub const STREAM_QUIET_TIME: Duration = Duration::from_millis(60);
 pub const STREAM_TURN: Duration = Duration::from_secs(2);
 /// A stream whose caller has taken nothing for this long loses its reader.
 pub const STREAM_BLOCKED_TIME: Duration = Duration::from_secs(1);
+/// How often an answer that a quota holds shows that its node is alive. The Go and Java clients leave a node after 2 s of silence.
+pub const HELD_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
+/// An append that has waited this long for another region is not carried out, since its caller may have died meanwhile (promise 7).
+pub const MAX_WAIT_BEFORE_APPEND: Duration = Duration::from_millis(1500);

@@ -29,7 +29,7 @@ use crate::frame::{Answer, Frame, Prefix};
 use crate::in_flight::{InFlight, Streak};
 use crate::peer::Peer;
 use crate::presence::Presence;
-use crate::quota::{self, MAX_THROTTLED_REQUESTS};
+use crate::quota::{self, Admission, Arrears, MAX_THROTTLED_REQUESTS};
 use crate::sasl;
 use crate::unacknowledged::Unacknowledged;
 
@@ -283,29 +283,44 @@ async fn begin_requests(
     mut waiting: mpsc::Receiver<Received>,
     begun: mpsc::Sender<(Answer, Permit)>,
 ) -> Result<()> {
-    let mut streak = Streak::default();
+    let (mut streak, arrears) = (Streak::default(), Arrears::default());
+    let no_permit = || caller.broker.request_bytes.acquire_nothing(&caller.holder);
+    // Whether answers that a quota holds have stopped the connection's requests, which may then be of any age.
+    let mut was_blocked = false;
     loop {
+        was_blocked |= begun.capacity() == 0 && !arrears.is_empty();
         let place = begun.reserve().await?;
         if caller.presence.is_turned_away() {
             // It still gets the answers that are due, so that it repeats nothing that was carried out.
-            let end = ready(Err(anyhow!("it may have given its requests up"))).boxed_local();
-            place.send((end, caller.broker.request_bytes.acquire_nothing(&caller.holder)));
+            place.send((ready(Err(anyhow!("it may have given its requests up"))).boxed_local(), no_permit()));
             return Ok(());
         }
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
             Ok(Some(Received { mut arrival, at, after_silence, permit })) => {
-                match &mut arrival {
-                    Arrival::Produce { request, .. } => {
-                        let debt = caller.meter().admit(Traffic::Appends, request.body_bytes()).await;
-                        request.throttle_time_ms = quota::in_ms(debt);
-                    }
+                let admission = match &mut arrival {
+                    Arrival::Produce { .. } if was_blocked => Admission::Refused,
+                    Arrival::Produce { request, .. } => arrears.admit(caller.meter(), request).await?,
                     Arrival::Other(_) => {
-                        drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?)
+                        let room = MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS;
+                        was_blocked |= begun.capacity() < room && !arrears.is_empty();
+                        drop(begun.reserve_many(room).await?);
+                        Admission::Paid
                     }
+                };
+                if let Admission::Refused = admission {
+                    let meter = caller.meter().clone();
+                    let end = async move { quota::await_closing(&meter).await }
+                        .map(|()| Err(anyhow!("it is too far behind its quota")));
+                    place.send((end.boxed_local(), no_permit()));
+                    return Ok(());
                 }
                 ensure!(caller.is_in_force(), "its token was revoked");
                 caller.presence.begin_request(at, after_silence);
-                place.send((api::begin(caller, &mut fetcher, &mut streak, arrival).await?, permit))
+                let answer = api::begin(caller, &mut fetcher, &mut streak, arrival).await?;
+                place.send(match admission {
+                    Admission::Lent(loan) => (arrears.hold(answer, permit, loan), no_permit()),
+                    _ => (answer, permit),
+                })
             }
             Ok(None) => return Ok(()),
             Err(_) => {}

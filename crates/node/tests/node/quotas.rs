@@ -11,7 +11,7 @@ use sennit_wire::{
 };
 
 use crate::fixture::{Fixture, SHARDS, eventually, patiently, random_bytes};
-use crate::http::{Port, success};
+use crate::http::{Port, answer, success, text};
 use crate::raw::{Raw, hello};
 
 const RATE: u64 = 400_000;
@@ -162,6 +162,24 @@ async fn http_is_held_to_both_quotas() {
         ENTRIES
     );
     assert_eq!(metric(&fixture, "sennit_token_requests_total", "").await, ENTRIES as f64 + 1.0);
+}
+
+/// BUG-5220. An append that waited could land long after its caller had died.
+#[tokio::test]
+async fn an_http_append_over_its_quota_is_carried_out_at_once_or_refused() {
+    let (fixture, hog) = node_and_token(appending(10_000)).await;
+    let (port, admin) = (Port::of(&fixture, "east-1", &hog), fixture.client("east", &fixture.admin).await);
+    success(port.append("shards=0", random_bytes(250_000))).await;
+    let held = port.append("shards=0", random_bytes(250_000)).send().await.unwrap();
+    assert_eq!((held.status().as_u16(), read_all(&admin).await.len()), (200, 2));
+
+    let (status, problem) = answer(port.append("shards=0", random_bytes(500_000))).await;
+    let said = (status, text(&problem["error"]), text(&problem["outcome"]), problem["retryable"].as_bool());
+    assert_eq!(said, (429, "throttled", "refused", Some(true)));
+    set_quotas(&fixture, Quotas::default());
+    let body = patiently(held.bytes()).await.unwrap();
+    assert!(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["stamp"].is_string());
+    assert_eq!(read_all(&admin).await.len(), 2);
 }
 
 #[tokio::test]

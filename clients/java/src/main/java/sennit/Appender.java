@@ -65,8 +65,12 @@ final class Appender {
   }
 
   private void drain(String topic) {
+    long lastSuccessNanos = System.nanoTime();
     for (Batch batch = take(topic); batch != null; batch = take(topic)) {
-      batch.send();
+      batch.send(System.nanoTime() - lastSuccessNanos);
+      if (batch.hasStamp()) {
+        lastSuccessNanos = System.nanoTime();
+      }
       client.background.execute(batch::complete);
     }
   }

@@ -65,10 +65,10 @@ final class Batch {
     return item.future;
   }
 
-  /** Gives each entry a stamp or a failure. */
-  void send() {
+  /** Gives each entry a stamp or a failure. The batches before it have had no success for `stalledNanos`. */
+  void send(long stalledNanos) {
     // In an outage, each batch would otherwise add its timeout to the wait of those behind it.
-    if (System.nanoTime() - newestNanos > region.timeout.toNanos()) {
+    if (Math.min(System.nanoTime() - newestNanos, stalledNanos) > region.timeout.toNanos()) {
       fail(all, new Failure("unavailable", "it timed out behind earlier appends", true));
       return;
     }
@@ -78,6 +78,10 @@ final class Batch {
       // A sender that died would leave its callers waiting for ever.
       note(all, Answer.NONE, new Failure("internal", bug.toString(), false));
     }
+  }
+
+  boolean hasStamp() {
+    return all.stream().anyMatch(item -> item.stamp != null);
   }
 
   void complete() {
@@ -108,7 +112,12 @@ final class Batch {
       region.retry(
           (node, patience) -> {
             try {
+              long began = System.nanoTime();
               Answer answer = region.exchange(node, patience, request);
+              // A quota has held the answer, and each node has a quota of its own.
+              if (System.nanoTime() - began > Region.FIRST_PATIENCE.toNanos()) {
+                region.passOver(node);
+              }
               if (answer.stamps().size() != items.size() || answer.stamps().stream().anyMatch(Objects::isNull)) {
                 throw new Failure("corrupt", "the answer lacks stamps", false);
               }

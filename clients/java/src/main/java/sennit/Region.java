@@ -86,6 +86,11 @@ final class Region {
           throw failure;
         }
         passOver(node);
+        // A quota only slows a client.
+        if (failure.code.equals("throttled")) {
+          deadline = System.nanoTime() + timeout.toNanos();
+          pauseMs = LONGEST_PAUSE_MS;
+        }
         patience *= failure.isSilence() ? 2 : 1;
         // What a node has said explains more than a later silence.
         last = last == null || !failure.isSilence() ? failure : last;
