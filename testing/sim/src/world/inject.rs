@@ -270,6 +270,12 @@ impl World {
         self.checks.kept.record_leap(self.region_of(node), by);
     }
 
+    /// Resumes a node whose monotonic clock has stood still for so long, as a suspended machine's does. It must have leapt by as much before.
+    pub fn resume_suspended(&mut self, node: NodeId, stood_still: Duration) {
+        self.node_mut(node).clock_lead -= stood_still;
+        self.resume(node);
+    }
+
     /// Gives the order once to each of the region's nodes. An operator repeats it until it shows.
     pub fn order(&mut self, region: Origin, command: AdminCommand) {
         trace!("region {region} is ordered to {command:?}");
