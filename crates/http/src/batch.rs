@@ -75,6 +75,11 @@ pub async fn append(
         let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let bytes = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES).min(MAX_BODY_BYTES);
         let is_binary = binary::is_named_by(&headers, CONTENT_TYPE);
+        // Only the Go and Java clients, whose counters never repeat, are spared a numbered key's binding.
+        let key = key.map(|key| match key {
+            BatchKey::Unique(key) if !is_binary => BatchKey::Checked(key),
+            key => key,
+        });
         let least_bytes = if is_binary { binary::PREFIX_BYTES as u64 } else { MIN_ENTRY_BYTES };
         // The parsed entries are held first with the body, and then with their encoding. Binary ones keep the body too.
         let overhead = (bytes / least_bytes).min(MAX_ENTRIES as u64) * ENTRY_OVERHEAD_BYTES;

@@ -121,6 +121,19 @@ async fn numbered_keys_are_apart_and_their_repeats_are_recognized_after_a_raise(
     assert_eq!(read_all(&port).await["entries"].as_array().unwrap().len(), 80);
 }
 
+/// BUG-6122. The second batch has entries for lanes that the first had none for.
+#[tokio::test]
+async fn another_batch_under_a_numbered_key_is_refused_whole() {
+    let (_fixture, port) = ledger(1).await;
+    let key = format!("{}+17", new_key(&port).await);
+    let send = |count| {
+        let body = Value::from_iter((0..count).map(|it: u32| json!({"key": it.to_string(), "data": "x"})));
+        answer(batch(&port, body.to_string()).header("idempotency-key", &key))
+    };
+    assert_eq!((send(1).await.0, send(40).await.0), (200, 422));
+    assert_eq!(read_all(&port).await["entries"].as_array().unwrap().len(), 1);
+}
+
 /// BUG-4610. A read or a topic's creation shows its node an epoch that no data lane may have reached.
 #[tokio::test]
 async fn a_new_numbered_key_is_good_at_another_node() {
