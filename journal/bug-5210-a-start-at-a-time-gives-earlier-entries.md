@@ -24,6 +24,6 @@ That check now excuses the same entries and no others, also for a reader that go
 **With other features.** The time is by origin, so it holds for a region that is added, and through raises and growth. A trim by such a bookmark takes what was passed over, as it takes all before any start. A member of a group that exists does not wait.
 
 **Cost.** Up to 12 characters in such a bookmark, as a trailing field. In a split, or on a disk too full for a group's records, a group cannot be created at a time or reset to one. Other starts can.
-A group that is given a reader's bookmark takes only its places, and a join of bookmarks keeps the earliest time.
+A group that is given a reader's bookmark waits in the same way, and then searches for the bookmark's time in each origin that has delivered nothing. A join of bookmarks keeps the earliest time. BUG-6121 is about slow clocks.
 
 **Test.** `time_starts`, the simulator's seed 232, and [`sdk/a_start_at_a_coming_time_gives_earlier_entries.py`](../testing/reproductions/sdk/a_start_at_a_coming_time_gives_earlier_entries.py).

@@ -21,7 +21,8 @@ A group from `oldest` got one side of the talk, with no error. So did a program 
 
 **Cost.** A group in such a region must say `remains`. Where a trim came before the region did, creating a group reads its topics up to that trim once.
 
-**What is left,** from reading. A reader that stops before it has fetched a hole's page, and goes on from its bookmark, is not checked. That takes a hole which is not in the first page of its lane and origin.
+**A hole beyond the first page.** A reader that stopped before it had fetched that, and went on from its bookmark, was not checked. So a reader that may meet a hole now has a second one look for it before the first entry, as a group does.
+Where there can be one, that reads up to the trim twice. A hole among entries that reach the region only later is still found only by a reader that is open then.
 
-**Test.** `so_does_a_group_from_there_and_so_does_that_readers_bookmark`, in a restored region, and a planted bug.
+**Test.** `so_does_a_group_from_there_and_so_does_that_readers_bookmark`, in a restored region, `a_hole_far_beyond_the_first_page_fails_a_read_before_its_first_entry`, and a planted bug.
 `growth/a_group_in_an_added_region_gets_an_effect_without_its_cause.py` passes, but no longer guards this: since BUG-5002's fix its new region copies from the region that kept everything, and has no hole.

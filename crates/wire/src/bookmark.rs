@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::{
     Anchor, ClusterId, Context, Decoder, Encoder, FilterDigest, KeyHash, Malformed, Origin, PerOrigin, Shard,
-    ShardSet, SignedPositions, Stamp, Trailing, Wire,
+    ShardSet, SignedPositions, Stamp, StreamState, Trailing, Wire,
 };
 
 /// Ascending inclusive ranges that do not touch. See [`shard_ranges`].
@@ -34,6 +34,9 @@ pub struct Bookmark {
     /// The time from which its reader began, in milliseconds since 1970, or zero. An origin that has delivered nothing may yet
     /// bring earlier entries, which a reader passes over.
     pub from_ms: u64,
+    /// Where its region's log ended when its reader began, if that time had passed by then, or else zero. An entry that follows
+    /// this is not earlier, whatever its head's clock says.
+    pub opened_at: Stamp,
     /// Its reader began with the oldest entries and had yet to find them, so a read from here looks for them again.
     /// Only the text keeps this. A snapshot or a group must have an exact place, and gets the one above.
     pub is_from_oldest: bool,
@@ -89,6 +92,7 @@ impl PartialEq for Bookmark {
             is_from_oldest,
             filter,
             from_ms: _,
+            opened_at: _,
             keys: _,
             signed: _,
         } = self;
@@ -137,7 +141,7 @@ impl Wire for Bookmark {
         }
         self.keys.encode(out);
         self.filter.encode(out);
-        Trailing(self.from_ms).encode(out);
+        Trailing((self.from_ms, self.opened_at)).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
@@ -184,6 +188,7 @@ impl Bookmark {
             keys: KeysDigest::default(),
             filter: FilterDigest::default(),
             from_ms: 0,
+            opened_at: Stamp::ZERO,
             is_from_oldest: false,
             signed: SignedPositions::default(),
         }
@@ -193,6 +198,8 @@ impl Bookmark {
     pub fn decode_up_to(input: &mut Decoder, max_parts: usize) -> Result<Self, Malformed> {
         let (((cluster, shards), (delivered, began)), anchors) = Wire::decode(input)?;
         let ahead = if input.remaining() == 0 { Vec::new() } else { input.list_of_at_most(max_parts)? };
+        let (keys, filter) = (Trailing::decode(input)?.0, Trailing::decode(input)?.0);
+        let (from_ms, opened_at) = Trailing::decode(input)?.0;
         let bookmark = Self {
             cluster,
             shards,
@@ -200,9 +207,10 @@ impl Bookmark {
             began,
             anchors,
             ahead: Trailing(ahead),
-            keys: Trailing::decode(input)?.0,
-            filter: Trailing::decode(input)?.0,
-            from_ms: Trailing::decode(input)?.0,
+            keys,
+            filter,
+            from_ms,
+            opened_at,
             is_from_oldest: false,
             signed: SignedPositions::default(),
         };
@@ -258,6 +266,7 @@ impl Bookmark {
         Ok(Self {
             filter,
             from_ms,
+            opened_at: self.opened_at,
             is_from_oldest: self.is_from_oldest,
             signed: self.signed.clone(),
             ..split
@@ -279,17 +288,29 @@ impl Bookmark {
             Err(BookmarkError::Overlap)
         } else {
             let is_from_oldest = bookmarks.iter().all(|it| it.is_from_oldest);
-            let mut signed = SignedPositions::default();
+            let (mut signed, openings) =
+                (SignedPositions::default(), bookmarks.iter().map(|it| it.opened_at));
             signed.merge(bookmarks.iter().flat_map(|it| it.signed.iter()));
             Ok(Self {
                 keys: bookmarks.iter().map(|it| it.keys).fold(KeysDigest::default(), KeysDigest::plus),
                 filter: bookmarks.iter().flat_map(|it| it.filter.keys().iter().copied()).collect(),
                 from_ms: bookmarks.iter().map(|it| it.from_ms).min().unwrap_or_default(),
+                opened_at: openings.filter(|it| *it > Stamp::ZERO).min().unwrap_or_default(),
                 is_from_oldest,
                 signed,
                 ..Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))?
             })
         }
+    }
+
+    /// Whether a stream that has come to this state follows [the reader's opening](Self::opened_at), and yet has an earlier time.
+    pub fn shows_slow_clock(&self, origin: Origin, state: &StreamState) -> bool {
+        let opened_at = self.opened_at;
+        let follows = match origin == opened_at.origin() {
+            true => state.clock > opened_at,
+            false => state.deps[opened_at.origin()] > opened_at.epoch(),
+        };
+        opened_at > Stamp::ZERO && follows && state.wall_ms < self.from_ms
     }
 
     /// Makes it the bookmark of these shards. One that it lacked gets the place that all have in common.
@@ -329,7 +350,8 @@ impl Bookmark {
         });
         if let Ok(combined) = Self::from_parts(self.cluster, shared.chain(alone)) {
             let (filter, signed) = (std::mem::take(&mut self.filter), std::mem::take(&mut self.signed));
-            *self = Self { keys: self.keys, from_ms: self.from_ms, filter, signed, ..combined };
+            let Self { keys, from_ms, opened_at, .. } = *self;
+            *self = Self { keys, from_ms, opened_at, filter, signed, ..combined };
         }
     }
 

@@ -72,6 +72,7 @@ pub use self::entry::Entry;
 pub(crate) use self::erase::{AskAboutErasure, AwaitPlaces, FindLastTopic, MarkCatalogue};
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
+pub(crate) use self::group::LazyReader;
 pub(crate) use self::group::key_shards;
 pub use self::group::{
     AsTopics, COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, LEASE_WAIT, MAX_GROUP_SHARDS,

@@ -222,6 +222,31 @@ fn a_read_from_the_oldest_entry_of_a_new_region_fails_rather_than_leave_a_hole()
     assert_eq!(read(&mut world, new, Start::Oldest), Ok(last));
 }
 
+/// BUG-5212. A caller may stop after any entry, and go on from a bookmark, which carries no check.
+#[test]
+fn a_hole_far_beyond_the_first_page_fails_a_read_before_its_first_entry() {
+    let (mut world, _) = cluster(&[3, 3, 3]);
+    let session = world.new_session(WEST);
+    (0..400).for_each(|_| _ = world.append_sized(session, &[1], 4000));
+    world.run_for(5 * SECOND);
+    world.append_in_turn(session, 0, 5);
+    world.run_for(60 * SECOND);
+    fill(&mut world, 0);
+    [EAST, WEST].into_iter().for_each(|region| trim(&mut world, region, &[0]));
+    let new = add_region(&mut world, None);
+    let process = world.new_process(new);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let mut start = Start::Oldest;
+        for _ in 0..2 {
+            let mut reader = session.read([0, 1], start, Until::End).await.unwrap();
+            let first = reader.next().await.unwrap().map(|entry| entry.stamp);
+            assert!(matches!(first, Err(ReadError::Holes { .. })), "{first:?}");
+            start = Start::Bookmark(reader.bookmark());
+        }
+    });
+}
+
 /// BUG-3155. Each origin has dropped all that came before what the other has dropped.
 #[test]
 fn it_does_not_fail_if_what_is_left_is_whole() {

@@ -89,3 +89,51 @@ fn a_group_takes_a_time_only_once_it_has_every_earlier_entry() {
     world.run_for(3 * SECOND);
     assert_eq!(join(&mut world, past).unwrap(), "later");
 }
+
+#[test]
+fn a_group_that_is_given_a_readers_bookmark_keeps_to_its_time() {
+    let (mut world, [east, west], topic, past) = split();
+    let own = topic.clone();
+    let bookmark = run(&mut world, &east, async move |client| {
+        client.session().read([&own], Start::Time(past), Until::End).await.unwrap().bookmark()
+    });
+    append(&mut world, &west, &topic, "later");
+    world.mend_all();
+    world.run_for(3 * SECOND);
+    run(&mut world, &east, async move |client| {
+        let start = Start::Bookmark(bookmark);
+        let options = GroupOptions { start: start.clone(), ..GroupOptions::default() };
+        let mut member = client.session().join_group("billing", &topic, options).await.unwrap();
+        assert_eq!(member.next().await.unwrap().unwrap().data, "later");
+        member.leave().await;
+        client.reset_group("billing", start).await.unwrap();
+        let mut member =
+            client.session().join_group("billing", &topic, GroupOptions::default()).await.unwrap();
+        assert_eq!(member.next().await.unwrap().unwrap().data, "later");
+    });
+}
+
+/// BUG-6121.
+#[test]
+fn a_slow_clock_hides_nothing_that_follows_the_opening_of_a_read_from_a_past_time() {
+    let mut world = World::healthy(Shape::plain(2));
+    let [east, west] = [0, 1].map(|region| world.new_process(Origin(region)));
+    let topic = run(&mut world, &east, async |client| client.create_topic("orders", 1).await.unwrap());
+    let time = append(&mut world, &east, &topic, "before") + SECOND;
+    world.run_for(2 * SECOND);
+    let own = topic.clone();
+    let reader = run(&mut world, &east, async move |client| {
+        client.session().read([&own], Start::Time(time), Until::End).await.unwrap()
+    });
+    Vec::from_iter(world.all_nodes()).into_iter().for_each(|node| world.jump_wall_clock(node, -3_600_000));
+    for (process, data) in [(&east, "near"), (&west, "far")] {
+        world.run_for(3 * SECOND);
+        assert!(append(&mut world, process, &topic, data) < time);
+    }
+    world.run_for(SECOND);
+    run(&mut world, &east, async move |client| {
+        let place = reader.bookmark().to_string().parse().unwrap();
+        let mut reader = client.session().read([&topic], Start::Bookmark(place), Until::End).await.unwrap();
+        assert_eq!(rest(&mut reader).await, ["near", "far"]);
+    });
+}

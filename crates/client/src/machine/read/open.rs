@@ -48,7 +48,7 @@ pub enum Start {
     /// region's order, so it gives the same entries in every region. The entry need not be on the shards.
     Stamp(Stamp),
     /// With each region's first entry whose [time](crate::Entry::time) is no earlier than this, even if that has yet to be
-    /// written or to arrive. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
+    /// written or to arrive. If the time has passed, a slow clock hides nothing that follows the read's opening. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
     Time(SystemTime),
     /// With the last so many entries before [`Self::End`], or with all if there are fewer. The read fails with
     /// [`ReadError::Trimmed`] if some of them are gone.
@@ -62,6 +62,25 @@ impl Start {
     /// Whether it is [`Self::Oldest`] or [`Self::Remains`], whose place a reader finds only as it reads.
     pub fn is_oldest(&self) -> bool {
         matches!(self, Self::Oldest | Self::Remains)
+    }
+
+    /// The same, or the bookmark of such a reader that had yet to find its place.
+    pub(crate) fn finds_oldest(&self) -> bool {
+        match self {
+            Self::Bookmark(bookmark) => bookmark.is_from_oldest && bookmark.delivered == PerOrigin::default(),
+            start => start.is_oldest(),
+        }
+    }
+
+    /// The time before which its reader would pass over entries that have yet to come.
+    pub(crate) fn time(&self) -> Option<SystemTime> {
+        match self {
+            Self::Time(time) => Some(*time),
+            Self::Bookmark(Bookmark { from_ms: ms @ 1.., .. }) => {
+                SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(*ms))
+            }
+            _ => None,
+        }
     }
 }
 
@@ -170,22 +189,13 @@ impl OpenPass {
         matches!(self.start, Start::End | Start::Time(_) | Start::Last(_))
     }
 
-    fn starts_from_oldest(&self) -> bool {
-        match &self.start {
-            Start::Bookmark(bookmark) => {
-                bookmark.is_from_oldest && bookmark.delivered == PerOrigin::default()
-            }
-            start => start.is_oldest(),
-        }
-    }
-
     fn prepare(&mut self, view: &View) -> Result<(), ReadError> {
         (self.lanes, self.origins) = (self.scope.lanes(view)?, view.origins);
         self.splits = view.layout.splits().clone();
         self.follow = match &self.start {
             Start::Bookmark(bookmark) => {
                 let adopted = self.scope.adopt(view, bookmark)?;
-                if !self.starts_from_oldest() {
+                if !self.start.finds_oldest() {
                     self.place = Bookmark { is_from_oldest: false, ..adopted };
                 }
                 Some(Follow::bookmark(&self.session, bookmark))
@@ -282,6 +292,11 @@ impl OpenPass {
                 let time_ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
                 let time_ms = time_ms.try_into().unwrap_or(u64::MAX);
                 self.place.from_ms = time_ms;
+                if ctx.view.wall_ms.is_some_and(|now_ms| time_ms <= now_ms) {
+                    // Another region can have admitted no later epoch yet.
+                    self.place.opened_at =
+                        Stamp::new(end.closed, end.clock.tick().max(1), end.clock.lane(), ctx.view.origin);
+                }
                 none.insert(StartSearch::Time(Box::new(TimeSearch::new(ctx, &self.lanes, &end, time_ms))))
             }
             (none, &Start::Last(count @ 1..)) => {
@@ -296,7 +311,7 @@ impl OpenPass {
     fn build(&mut self, ctx: &mut OpContext) -> Result<Pass, ReadError> {
         let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
         let mut reader = Pass::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
-        let is_seeking = self.starts_from_oldest();
+        let is_seeking = self.start.finds_oldest();
         if is_seeking || !matches!(self.start, Start::Bookmark(_)) {
             reader.anchor_start(ctx.view);
         }

@@ -58,7 +58,7 @@ pub struct Pass {
     may_have_forked: bool,
     /// It moves only as entries are taken.
     pub bookmark: Bookmark,
-    /// For each origin that has had an entry merged since the bookmark's time, some such entry.
+    /// Some stamp of each origin that has had an entry merged since the bookmark's time, or has shown its clock to be slow.
     started: PerOrigin<Stamp>,
     /// It began at a joined bookmark, and has yet to merge the entry at which the order may start anew.
     is_joining: bool,
@@ -181,7 +181,7 @@ impl Pass {
             (bookmark.began, bookmark.ahead) = Default::default();
         }
         if bookmark.from_ms > 0 && bookmark.delivered.iter().count() >= self.merge.origins.into() {
-            bookmark.from_ms = 0;
+            (bookmark.from_ms, bookmark.opened_at) = (0, Stamp::ZERO);
         }
         bookmark.simplified()
     }
@@ -372,11 +372,14 @@ impl Pass {
             return false;
         }
         let ctx = &mut client.ctx(self.mailbox, now);
-        let has_news = self.exchange_at(ctx);
+        let mut has_news = self.exchange_at(ctx);
         self.end_lead_if_due(ctx);
+        let has_caught_up =
+            self.ending == Some(Ok(())) || self.is_seeking && !has_news && self.has_nothing_to_follow();
         // Its caller has had all that there is, so whatever is trimmed from now on was missed.
-        if self.ending == Some(Ok(())) && self.ready.is_empty() && !self.is_start_unknown() {
+        if has_caught_up && self.ready.is_empty() && !self.is_start_unknown() {
             (self.is_seeking, self.is_from_oldest) = (false, false);
+            has_news |= self.ending.is_none();
         }
         if self.ending.is_some() {
             client.close(self.mailbox);
@@ -385,6 +388,16 @@ impl Pass {
             return true;
         }
         has_news
+    }
+
+    /// Whether a reader with no end has come to the end of each stream, and holds no entry.
+    fn has_nothing_to_follow(&mut self) -> bool {
+        let is_drained =
+            |it: &mut Cursor| it.first_end.is_some() && it.buffer.is_decoded() && it.buffer.front().is_none();
+        !self.has_end()
+            && self.ending.is_none()
+            && self.lead.is_none()
+            && self.merge.cursors().all(is_drained)
     }
 
     pub fn exchange_at(&mut self, ctx: &mut OpContext) -> bool {
@@ -550,6 +563,9 @@ impl Pass {
                 self.may_have_forked |= (1..controller_epoch).contains(&self.awaited[origin]);
                 let is_short = ctx.view.deps[origin] < self.bookmark.began[origin].epoch();
                 self.awaited[origin] = if is_short { controller_epoch } else { 0 };
+            }
+            if self.bookmark.shows_slow_clock(origin, &page.through) {
+                self.started[origin] = page.through.clock;
             }
             let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
             // The way to the end of a reservation can be long, and is not the lane's silence.

@@ -180,7 +180,7 @@ impl Scope {
             let unread = Bookmark::new(bookmark.cluster, BookmarkPart { shards, ..BookmarkPart::default() });
             adopted = Bookmark::join([&adopted, &unread]).expect("they share no shard");
         }
-        Ok(Bookmark { shards: ranges, from_ms: bookmark.from_ms, ..adopted })
+        Ok(Bookmark { shards: ranges, from_ms: bookmark.from_ms, opened_at: bookmark.opened_at, ..adopted })
     }
 }
 

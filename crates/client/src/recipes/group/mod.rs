@@ -22,7 +22,7 @@ pub use self::steer::GroupMove;
 use crate::machine::{self, GroupLog, GroupState, Home, Subscription, Tolerance};
 use crate::{
     AsEntry, AsTopics, Client, Entry, GroupError, GroupOptions, MemberId, NewTopic, ReadError, Retain,
-    Session, SnapshotError, Standby, Start, Topic, TopicError,
+    Session, SnapshotError, Standby, Topic, TopicError,
 };
 
 const MAX_DESCRIBED_AT_ONCE: usize = 64;
@@ -142,10 +142,10 @@ impl Session {
             Err(TopicError::OtherRetention { name, .. }) => client.describe_topic(&name).await?,
             created => created?,
         };
-        if matches!(options.start, Start::Time(_)) {
+        if options.start.time().is_some() {
             let loaded = client.load_group(name, options.tolerance()).await?;
             if loaded.log.state.is_none() {
-                loaded.settle_start(&options.start).await?;
+                options.start = loaded.settle_start(options.start, &topics).await?;
             }
         }
         let machine = client.shared().with(|state, now| {

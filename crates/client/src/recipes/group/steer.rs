@@ -1,7 +1,7 @@
 //! What an operator does to a group: moving it, resetting it, passing an entry, and deleting it.
 
 use std::future::poll_fn;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sennit_wire::{GroupLife, Origin, Stamp, Wire};
 
@@ -10,7 +10,7 @@ use crate::machine::{
     Claim, GroupRecord, GroupState, HearFromRegions, Home, LEASE_WAIT, MAX_SKIPS, SESSION_TIMEOUT, Sleep,
     Tolerance, key_shards,
 };
-use crate::{Client, GroupError, GroupOrder, MemberId, ReadError, Start, Until};
+use crate::{Client, GroupError, GroupOrder, MemberId, ReadError, Start, Topic, Until};
 
 /// A start may be this far ahead of the client's clock, as another machine's "now" may be.
 const MAX_WAIT_FOR_START: Duration = Duration::from_secs(5);
@@ -44,14 +44,12 @@ impl Client {
     pub async fn reset_group(&self, name: &str, to: Start) -> Result<(), GroupError> {
         let mut loaded = self.load_group(name, Tolerance::Expiry).await?;
         let before = loaded.state(name)?.clone();
-        loaded.settle_start(&to).await?;
-        let mut reader = self.session().read(&self.topics_of(&before).await?, to, Until::End).await?;
+        let topics = self.topics_of(&before).await?;
+        let to = loaded.settle_start(to, &topics).await?;
+        let mut reader = self.session().read(&topics, to, Until::End).await?;
         poll_fn(|context| reader.poll_output(context)).await;
         let start = reader.bookmark();
-        // A bookmark carries no check for holes.
-        while reader.next().await.transpose().map_err(GroupError::Read)?.is_some() && reader.may_meet_holes()
-        {
-        }
+        reader.next().await.transpose().map_err(GroupError::Read)?;
         for _ in 0..MAX_ATTEMPTS {
             loaded.read_to_new_mark().await?;
             let state = loaded.state(name)?;
@@ -228,9 +226,25 @@ impl Client {
 }
 
 impl Loaded {
-    /// A group stores places, and no time. So a start at a time waits until this region has every entry from before it.
-    pub(super) async fn settle_start(&self, start: &Start) -> Result<(), GroupError> {
-        let (client, Start::Time(time)) = (self.session.client(), start) else { return Ok(()) };
+    /// A group stores places, and no time. So a start that has a time waits until this region has every entry from before it.
+    pub(super) async fn settle_start(&self, start: Start, topics: &[Topic]) -> Result<Start, GroupError> {
+        let Some(time) = start.time() else { return Ok(start) };
+        self.await_entries_before(time).await?;
+        let Start::Bookmark(mut bookmark) = start else { return Ok(start) };
+        let mut found = match self.session.read(topics, Start::Time(time), Until::End).await {
+            // The bookmark's own places show whether anything that it wants is gone.
+            Err(ReadError::Trimmed { .. }) => return Ok(Start::Bookmark(bookmark)),
+            opened => opened?.bookmark(),
+        };
+        for (origin, _) in bookmark.context().seen.iter() {
+            found.began[origin] = Stamp::ZERO;
+        }
+        bookmark.advance_to(&found);
+        Ok(Start::Bookmark(bookmark))
+    }
+
+    async fn await_entries_before(&self, time: SystemTime) -> Result<(), GroupError> {
+        let client = self.session.client();
         match time.duration_since(client.shared().wall_clock()) {
             Ok(ahead) if ahead > MAX_WAIT_FOR_START => return Err(GroupError::FutureStart),
             Ok(ahead) => client.shared().run(Sleep::new(ahead)).await,
