@@ -12,6 +12,8 @@
 
 **Cause.** A lane stores how far a writer has got, and the gaps that the writer told it of. It does not know which of the numbers below that went to other lanes.
 
-**What was considered.** The writer could take the number, and tell the new lane of a gap first. But a program can note the new shard and die before anything is sent, and the next opening's question then has the same wrong answer. Only a lane that listed every number which it took could answer that, and for a writer that spreads its numbers over lanes that list grows with the log. So far the refusal says that a number keeps its shards, and stops the writer (BUG-5907). The promise stands as it was, and this breaks it.
+**What was considered.** The writer could take the number, and tell the new lane of a gap first. But a program can note the new shard and die before anything is sent, and the next opening's question then has the same wrong answer. Only a lane that listed every number which it took could answer that, and for a writer that spreads its numbers over lanes that list grows with the log. A lane could list only the numbers beyond those that the writer has had acknowledged. That is bounded for one opening, but costs a byte for each entry in the log, and a writer with sparse numbers leaves such a list behind at each crash. It was not built.
+Or an answer could be an error whenever the number is in an unsettled tail from before the last opening. The documented recipe would then stop for good after two quick crashes.
+So far the refusal says that a number keeps its shards, and stops the writer (BUG-5907). The promise stands as it was, and this breaks it.
 
 **Test.** [`sdk/a_number_given_to_another_shard_seems_committed.py`](../testing/reproductions/sdk/a_number_given_to_another_shard_seems_committed.py), listed as `open`.

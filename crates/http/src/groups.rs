@@ -348,7 +348,7 @@ pub async fn commit(
     let (key, keys) = parse_keys(keys, &keys_on)?;
     let metadata = parse_metadata(key, &entry_headers, &headers)?;
     // Any wait for the context is over before the member is locked.
-    let seen = caller.session(&contexts).await?.context();
+    let seen = caller.session_to_append(&contexts).await?.context();
     let shards = match (shards, topic) {
         (None, None) if keys.is_empty() => None,
         (shards, topic) => {

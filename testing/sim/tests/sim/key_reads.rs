@@ -313,3 +313,38 @@ fn a_filtered_bookmark_serves_its_keys_or_fewer_and_nothing_that_would_pass_the_
         assert_eq!(read_only(&client, &topic, "cy", Start::Beginning).await.unwrap().len(), 1);
     });
 }
+
+/// BUG-5217.
+#[test]
+fn a_reader_is_shown_only_a_key_that_finds_the_entry_and_a_group_gets_it_once() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async |client| {
+        let (ledger, audit) = (
+            client.create_topic("ledger", 2).await.unwrap(),
+            client.create_topic("audit", 16).await.unwrap(),
+        );
+        let session = client.session();
+        for others in [&["17"][..], &["17", "18"], &[KEYS[4]], &["ann", "17"]] {
+            let keys = others.iter().map(|it| audit.key(it)).chain([ledger.key("ann")]);
+            session.append_if(keys, NewEntry::new("refund").key("ann"), &Conditions::new()).await.unwrap();
+        }
+        let shown = async |topics: &[&Topic]| {
+            let reader = session.read(topics.iter().copied(), Start::Beginning, Until::End).await.unwrap();
+            Vec::from_iter(drain(reader).await.unwrap().iter().map(|it| it.to_rich().key.map(<[u8]>::to_vec)))
+        };
+        let [ann, seventeen] = ["ann", "17"].map(|it| Some(it.as_bytes().to_vec()));
+        assert_eq!(shown(&[&audit]).await, [seventeen, None, None, ann.clone()]);
+        assert_eq!(shown(&[&ledger]).await, vec![ann.clone(); 4]);
+        assert_eq!(shown(&[&audit, &ledger]).await, vec![ann; 4]);
+        assert_eq!(read_only(&client, &audit, "ann", Start::Beginning).await.unwrap().len(), 1);
+
+        let options = GroupOptions { until: Until::End, ..GroupOptions::default() };
+        let mut member = session.join_group("billing", [&audit, &ledger], options).await.unwrap();
+        let mut count = 0;
+        while member.next().await.transpose().unwrap().is_some() {
+            count += 1;
+        }
+        assert_eq!(count, 4);
+    });
+}
