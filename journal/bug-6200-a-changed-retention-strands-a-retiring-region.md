@@ -8,6 +8,8 @@
 
 **Fix.** The comparison uses no time (BUG-6201), and takes a stopped region's error for its end.
 
-**Cost.** None.
+A second test stranded a region in the same way, by a survivor's trim after the stop. So topics and trims now refuse only before the stop.
+
+**Cost.** If a run with `--accept-loss` stopped the region and was cut short, a later one without it no longer compares those.
 
 **Tests.** `a_stopped_regions_topics_are_compared_too`, and `retirements/a_changed_retention_strands_a_retiring_region.py`, which was seen to fail.

@@ -77,16 +77,16 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
         let reports = join_all(leaving.cluster().origins().map(&ask)).await;
         let reports = reports.into_iter().collect::<Result<Vec<_>, RetireError>>()?;
         let mut step = retirement.decide(began.elapsed(), &reports)?;
+        // A stopped region takes no trims, so this must refuse before the stop or not at all.
         if matches!(
             (&step, loss),
-            (Step::StopAppends, Loss::Refuse) | (Step::Retire { outcome: Retired::Drained, .. }, _)
+            (Step::StopAppends, Loss::Refuse)
+                | (Step::Retire { outcome: Retired::Drained, .. }, Loss::Accept)
         ) {
             let survey = Survey::new(leaving.cluster(), region, &reports);
-            // A stopped region takes no trims, so the survivors' later ones must not keep it from being retired.
-            let compares_trims = step == Step::StopAppends || loss == Loss::Accept;
             let mut doubt = None;
             for heir in survey.heirs() {
-                doubt = compare(leaving, heir, compares_trims, timeout).await.err();
+                doubt = compare(leaving, heir, timeout).await.err();
                 if doubt.is_none() {
                     break;
                 }
@@ -123,13 +123,8 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
 }
 
 /// Fails, with the reason, if the survivor lacks some entry. The leaving region's retention has until the timeout to drop that too.
-async fn compare(
-    leaving: &Client,
-    survivor: Origin,
-    compares_trims: bool,
-    timeout: Duration,
-) -> Result<(), String> {
-    if compares_trims && let Some(doubt) = doubt_of_trims(leaving, survivor).await {
+async fn compare(leaving: &Client, survivor: Origin, timeout: Duration) -> Result<(), String> {
+    if let Some(doubt) = doubt_of_trims(leaving, survivor).await {
         return Err(doubt);
     }
     let (mut topics, began) = (DoubtedTopics::survey(leaving, survivor).await?, Instant::now());
