@@ -4,8 +4,11 @@
 //! `batch` and `__next__` catch any such exception and put the result back, and the next read gives it again.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use pyo3::prelude::*;
+use sennit::machine::TRIM_LEASE;
+use sennit::{Shard, Stamp};
 
 use crate::task::Task;
 use crate::value::Entry;
@@ -31,11 +34,13 @@ pub struct Handout<E> {
     /// How many items have been given, and how many had been when the last read began.
     given: usize,
     given_before: usize,
+    /// When its entries were last known not to be trimmed.
+    pub vouched_at: Instant,
 }
 
 impl<E> Default for Handout<E> {
     fn default() -> Self {
-        Self { outcome: Ok(Vec::new()), given: 0, given_before: 0 }
+        Self { outcome: Ok(Vec::new()), given: 0, given_before: 0, vouched_at: Instant::now() }
     }
 }
 
@@ -74,8 +79,15 @@ impl<E: Clone> Handout<E> {
         self.outcome.is_err()
     }
 
+    /// The entries that are left, on each shard that is being read, if they must be checked for trims before they are given.
+    pub fn unvouched(&self, is_read: impl Fn(Shard) -> bool) -> Option<Vec<(Shard, Stamp)>> {
+        let left = self.outcome.as_ref().ok()?.get(self.given..).filter(|it| !it.is_empty())?;
+        let copies = left.iter().map(Py::get).flat_map(|it| it.shards.iter().map(|shard| (Shard(*shard), it.stamp)));
+        (self.vouched_at.elapsed() >= TRIM_LEASE).then(|| copies.filter(|(shard, _)| is_read(*shard)).collect())
+    }
+
     /// The stamps of the entries that have been given.
-    pub fn given(&self) -> impl Iterator<Item = sennit::Stamp> {
+    pub fn given(&self) -> impl Iterator<Item = Stamp> {
         self.outcome.iter().flatten().take(self.given).map(|entry| entry.get().stamp)
     }
 

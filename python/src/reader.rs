@@ -3,11 +3,12 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use sennit::{Bookmark, Client, ReadError, Until};
+use sennit::{Bookmark, Client, ReadError, Shard, Stamp, Until};
 
 use crate::error;
 use crate::handout::{Handout, Reads};
@@ -51,7 +52,15 @@ impl Reader {
         }
         let state = self.state.clone();
         state.lock().handout.begin_read();
-        let task = self.threads.read(poll_fn(move |context| state.lock().poll_entries(context, batch)))?;
+        let task = self.threads.read(async move {
+            let unvouched = state.lock().unvouched();
+            // They stay after a failure, so the bookmark stays before them.
+            if let Some((client, entries)) = unvouched {
+                client.check_untrimmed(&entries).await.map_err(error::from_read)?;
+                state.lock().handout.vouched_at = Instant::now();
+            }
+            poll_fn(|context| state.lock().poll_entries(context, batch)).await
+        })?;
         Ok(self.reads.number(task))
     }
 
@@ -110,6 +119,12 @@ impl Source {
 }
 
 impl State {
+    fn unvouched(&self) -> Option<(Client, Vec<(Shard, Stamp)>)> {
+        let Source::Open { client, .. } = &self.source else { return None };
+        let entries = self.handout.unvouched(|shard| self.before.place_on(shard, client.origin()).is_some())?;
+        Some((client.clone(), entries))
+    }
+
     fn poll_entries(&mut self, context: &mut Context<'_>, batch: bool) -> Poll<PyResult<Vec<Py<Entry>>>> {
         let Source::Open { reader, client, waiting } = &mut self.source else {
             return Poll::Ready(Ok(Vec::new()));

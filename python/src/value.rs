@@ -218,7 +218,7 @@ pub struct Entry {
     /// The name of the region that it was appended in.
     #[pyo3(get)]
     origin: String,
-    shards: Vec<u64>,
+    pub shards: Vec<u64>,
     time: SystemTime,
     #[pyo3(get)]
     key: Option<Py<PyBytes>>,

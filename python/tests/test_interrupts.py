@@ -67,6 +67,24 @@ def test_an_interrupted_read_keeps_its_error(session, orders):
         pass
 
 
+def test_an_interrupted_read_gives_nothing_that_is_trimmed_meanwhile(session, orders, shard):
+    reader = session.read(orders)
+    with session.join_group(f"mailer-{shard}", orders, follow=False) as member:
+        for source in [reader, member]:
+            with interrupted():
+                source.batch()
+        time.sleep(0.3)
+        assert [next(reader).data, next(member).data] == [b"a", b"a"]
+        session.trim(orders, session.read(orders, start="end").bookmark)
+        with pytest.raises(sennit.Replaced):
+            member.batch()
+        for source in [reader, reader, member]:
+            with pytest.raises(sennit.Trimmed):
+                source.batch()
+        with pytest.raises(sennit.Trimmed):
+            list(session.read(orders, start=reader.bookmark))
+
+
 def test_a_member_commits_nothing_that_an_interrupted_read_had_taken(session, orders, shard):
     with session.join_group(f"billing-{shard}", orders, follow=False) as member:
         with interrupted():

@@ -1,14 +1,16 @@
 //! Erasing entries for good, and finding the copies that an erasure would not reach. See docs/ERASURE.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use sennit_wire::{
-    Bookmark, Erasure, GROUP_PREFIX, KAFKA_GROUPS_TOPIC, PerOrigin, Request, Response, SNAPSHOT_PREFIX,
-    Shard, ShardSet, TopicId, has_shard,
+    Bookmark, Erasure, GROUP_PREFIX, KAFKA_GROUPS_TOPIC, Origin, PerOrigin, Request, Response,
+    SNAPSHOT_PREFIX, Shard, ShardSet, Stamp, TopicId, has_shard,
 };
 
-use crate::machine::{AskAboutErasure, AwaitPlaces, FindLastTopic, FindTopics, Follow, Sleep, TRIM_LEASE};
+use crate::machine::{
+    AskAboutErasure, AwaitPlaces, FindLastTopic, FindTopics, FindTrims, Follow, Sleep, TRIM_LEASE,
+};
 use crate::{BadTopic, Client, ReadError, Session, Start, Topic, TopicError, TrimError, Until};
 
 /// Where the log may have other copies of some entries, by name. An erasure of those entries leaves these.
@@ -31,6 +33,28 @@ impl Client {
     #[doc(hidden)]
     pub async fn outwait_read_ahead(&self) {
         self.shared().run(Sleep::new(3 * TRIM_LEASE)).await
+    }
+
+    /// Fails if a trim has passed any of these entries. It is for whoever holds entries that a reader has given, for longer than a
+    /// [lease](TRIM_LEASE).
+    #[doc(hidden)]
+    pub async fn check_untrimmed(&self, entries: &[(Shard, Stamp)]) -> Result<(), ReadError> {
+        let mut oldest = BTreeMap::new();
+        for &(shard, stamp) in entries {
+            oldest.entry((shard, stamp.origin())).or_insert(stamp);
+        }
+        let shards = BTreeSet::from_iter(oldest.keys().map(|(shard, _)| *shard));
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let cutoffs = self.shared().run(FindTrims::new(shards.into_iter().map(Into::into).collect())).await?;
+        let is_trimmed = |((shard, origin), stamp): &((Shard, Origin), Stamp)| {
+            cutoffs.iter().any(|it| *stamp <= it.place[*origin] && it.shards.contains(shard))
+        };
+        match oldest.into_iter().find(is_trimmed) {
+            Some(((_, origin), _)) => Err(ReadError::Trimmed { region: self.region_name(origin) }),
+            None => Ok(()),
+        }
     }
 
     /// Deletes a topic, and has every region take its entries off its disks and out of its bucket, with those of any deleted topic
