@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use sennit_wire::{
     Decoder, Encoder, Generation, Lane, Malformed, Refusal, Schema, Shard, Shards, Stamp, Tagging, Wire,
 };
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::state::{AtomicEntry, Attempt};
 
@@ -114,16 +114,33 @@ pub enum ToCoordinator {
 /// Messages for one lane, encoded as they were made. A message is ten times as large in memory, and thousands
 /// may be waiting for a commit.
 #[derive(Clone, Default)]
-pub struct AtomicMessages(pub(crate) SmallVec<[Bytes; 2]>);
+pub struct AtomicMessages {
+    pieces: SmallVec<[Bytes; 2]>,
+    is_urgent: bool,
+}
 
 impl AtomicMessages {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.pieces.is_empty()
+    }
+
+    /// Whether one is an append's last step. Its receipt waits for that, where any other step must wait for a record anyway.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum()
+    }
+
+    pub(crate) fn append(&mut self, later: Self) {
+        self.pieces.extend(later.pieces);
+        self.is_urgent |= later.is_urgent;
     }
 
     /// A malformed message is lost with those that were made with it, as any message may be.
     pub fn iter(&self) -> impl Iterator<Item = AtomicMessage> {
-        self.0.iter().flat_map(|piece| Decoder::new(piece.clone()).into_items().map_while(Result::ok))
+        self.pieces.iter().flat_map(|piece| Decoder::new(piece.clone()).into_items().map_while(Result::ok))
     }
 }
 
@@ -135,15 +152,16 @@ impl std::fmt::Debug for AtomicMessages {
 
 impl Wire for AtomicMessages {
     fn describe(schema: &mut Schema) {
-        Vec::<AtomicMessage>::describe(schema);
+        <(Vec<AtomicMessage>, bool)>::describe(schema);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        self.0.encode(out);
+        self.pieces.encode(out);
+        self.is_urgent.encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        Wire::decode(input).map(Self)
+        Wire::decode(input).map(|(pieces, is_urgent)| Self { pieces, is_urgent })
     }
 }
 
@@ -152,27 +170,37 @@ impl Wire for AtomicMessages {
 #[derive(Debug, Default)]
 pub(crate) struct AtomicEncoder {
     buffer: Encoder,
-    steps: Vec<(Lane, Range<usize>)>,
+    steps: Vec<EncodedStep>,
+}
+
+#[derive(Debug)]
+struct EncodedStep {
+    to: Lane,
+    place: Range<usize>,
+    is_last: bool,
 }
 
 impl AtomicEncoder {
     pub fn add(&mut self, to: Lane, step: &AtomicMessage) {
         let start = self.buffer.len();
         step.encode(&mut self.buffer);
-        self.steps.push((to, start..self.buffer.len()));
+        let is_last = matches!(step, AtomicMessage::ToCoordinator(ToCoordinator::Finished { .. }));
+        self.steps.push(EncodedStep { to, place: start..self.buffer.len(), is_last });
     }
 
     /// Gives `take` each lane's messages since the last call.
-    pub fn drain(&mut self, mut take: impl FnMut(Lane, Bytes)) {
+    pub fn drain(&mut self, mut take: impl FnMut(Lane, AtomicMessages)) {
         if self.steps.is_empty() {
             return;
         }
         let encoded = self.buffer.split();
         let mut sorted = BytesMut::with_capacity(encoded.len());
-        self.steps.sort_unstable_by_key(|(to, place)| (*to, place.start));
-        for steps in self.steps.chunk_by(|left, right| left.0 == right.0) {
-            steps.iter().for_each(|(_, place)| sorted.extend_from_slice(&encoded[place.clone()]));
-            take(steps[0].0, sorted.split().freeze());
+        self.steps.sort_unstable_by_key(|step| (step.to, step.place.start));
+        for steps in self.steps.chunk_by(|left, right| left.to == right.to) {
+            steps.iter().for_each(|step| sorted.extend_from_slice(&encoded[step.place.clone()]));
+            let (pieces, is_urgent) =
+                (smallvec![sorted.split().freeze()], steps.iter().any(|step| step.is_last));
+            take(steps[0].to, AtomicMessages { pieces, is_urgent });
         }
         self.steps.clear();
     }

@@ -1,6 +1,5 @@
 //! The parts of a [`Message::Lanes`].
 
-use bytes::Bytes;
 use sennit_wire::{Lane, Wire};
 
 use super::{HeadMessage, Message, PeerMessage, ReplicaMessage, ReplicationMessage};
@@ -28,7 +27,7 @@ impl LaneMessage {
                 | ReplicationMessage::Copied(_) => 0,
                 _ => return None,
             },
-            Self::Head(_, HeadMessage::ClockUpdate { steps, .. }) => steps.0.iter().map(Bytes::len).sum(),
+            Self::Head(_, HeadMessage::ClockUpdate { steps, .. }) => steps.bytes(),
             Self::Head(_, HeadMessage::Progress(..)) => 0,
             Self::Head(..) => return None,
         };

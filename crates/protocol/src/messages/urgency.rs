@@ -10,10 +10,10 @@ use super::{HeadMessage, Input, LaneMessage, Message, ReplicationMessage, Shippi
 pub enum Urgency {
     /// Copies, pulls and reports.
     Background,
-    /// What goes into a draft: appends, epochs and the steps of agreement.
+    /// What goes into a draft: appends, epochs and the steps of agreement but the last.
     /// Also a poll's requests, since thousands of those would each cause a round.
     Append,
-    /// Replication and its acks, other reads, finished writes, and all that is rare.
+    /// Replication and its acks, an agreement's last step, other reads, finished writes, and all that is rare.
     Urgent,
 }
 
@@ -75,7 +75,7 @@ impl HeadMessage {
     fn urgency(&self) -> Urgency {
         match self {
             Self::Progress(..) | Self::Usage(..) => Urgency::Background,
-            Self::ClockUpdate { .. } => Urgency::Append,
+            Self::ClockUpdate { steps, .. } if !steps.is_urgent() => Urgency::Append,
             _ => Urgency::Urgent,
         }
     }

@@ -97,6 +97,31 @@ fn a_large_region_costs_no_more_than_it_did() {
     judge(&[12], 25_000, 12_000, [140, 105, 104, 14, 18]);
 }
 
+/// Its three commits begin at three starts in a row, and its receipt follows the last at once.
+#[test]
+fn an_atomic_append_is_answered_in_the_interval_of_its_last_commit() {
+    let shape =
+        Shape { disk_job: Duration::from_micros(300), clocks_agree: true, ..Shape::of(&[3], 3, SHARDS) };
+    let (mut world, mut random) = (World::healthy(shape), fastrand::Rng::with_seed(1));
+    let (region, interval) = (world.regions()[0], world.shape().tuning.round);
+    let (crowd, process) = ([(); 8].map(|()| world.new_session(region)), world.new_process(region));
+    let (session, mut times) = (process.client().session(), Vec::new());
+    for _ in 0..11 {
+        let (session, began) = (session.clone(), world.now());
+        let append =
+            world.spawn(&process, async move { session.append_atomic([0, 1, 2], "entry").await.unwrap() });
+        while !append.is_ready() {
+            world.append(crowd[random.usize(..crowd.len())], &[random.u32(..SHARDS)]);
+            world.run_for(Duration::from_micros(50));
+        }
+        times.push(world.now() - began);
+    }
+    times.sort_unstable();
+    println!("{times:?}");
+    assert!(times[5] < interval * 13 / 4, "{times:?}");
+    world.finish();
+}
+
 #[test]
 fn a_few_clients_that_wait_for_each_answer_are_not_held_to_the_interval() {
     for clients in [1, 3] {

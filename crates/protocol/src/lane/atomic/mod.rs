@@ -28,7 +28,6 @@ mod participant;
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use sennit_wire::{Lane, Time};
 
 pub(crate) use self::coordinator::Coordinator;
@@ -47,7 +46,7 @@ use crate::timeouts::{MAX_ATOMIC_BACKOFF, MIN_ATOMIC_BACKOFF};
 pub(crate) struct Outbox {
     encoder: AtomicEncoder,
     /// The messages that waited for a commit, in the order that they were made.
-    encoded: Vec<(Lane, Bytes)>,
+    encoded: Vec<(Lane, AtomicMessages)>,
 }
 
 impl Outbox {
@@ -59,8 +58,13 @@ impl Outbox {
         self.add(to, &AtomicMessage::ToParticipant(step));
     }
 
-    pub fn add_encoded(&mut self, to: Lane, steps: Bytes) {
+    pub fn add_encoded(&mut self, to: Lane, steps: AtomicMessages) {
         self.encoded.push((to, steps));
+    }
+
+    /// Whether a commit has released a step that should not wait for the interval's turn.
+    pub fn is_urgent(&self) -> bool {
+        self.encoded.iter().any(|(_, steps)| steps.is_urgent())
     }
 
     /// The clock update that goes along lets the receiver adopt the epoch of any stamp in the messages.
@@ -68,7 +72,8 @@ impl Outbox {
         self.encoder.drain(|to, steps| self.encoded.push((to, steps)));
         self.encoded.sort_by_key(|(to, _)| *to);
         for pieces in self.encoded.chunk_by_mut(|left, right| left.0 == right.0) {
-            let steps = AtomicMessages(pieces.iter_mut().map(|(_, piece)| std::mem::take(piece)).collect());
+            let mut steps = AtomicMessages::default();
+            pieces.iter_mut().for_each(|(_, piece)| steps.append(std::mem::take(piece)));
             let update = ClockUpdate::since(ctx, log, log.state.admissions.count().saturating_sub(1));
             ctx.send_to_head(
                 pieces[0].0,

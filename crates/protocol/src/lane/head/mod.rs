@@ -469,7 +469,7 @@ impl Head {
             }
         }
         self.pipeline.send(ctx, &mut self.builder);
-        if !ctx.flow.interval.gathers_steps() {
+        if !ctx.flow.interval.gathers_steps() || self.outbox.is_urgent() {
             self.outbox.send(ctx, log);
         }
     }
