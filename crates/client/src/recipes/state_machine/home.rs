@@ -126,6 +126,9 @@ impl HomeLog {
         let here = client.origin();
         if terms.values().any(|term| term.winner == Some(here)) {
             return Ok(Standing::Home);
+        } else if terms.is_empty() && sharers.iter().all(|(_, sharing)| Some(*sharing) == own) {
+            // Asking who is retired would wait for any node that is down.
+            return Ok(Standing::Unclaimed { term: 0 });
         }
         let answers = client.shared().run(GatherReports::default()).await;
         let reports = Vec::from_iter(answers.into_iter().filter_map(|(_, report)| report));
