@@ -39,5 +39,5 @@ Streams, Connect and MirrorMaker produce the headers that they fetched. To refus
 
 ## Limits
 
-- A region that was added after a raise may never have known the first count, and takes the stride for it. That differs only in a lax topic that was raised to no multiple, or after rival counts. Each region still has exactly one primary, but two regions may choose differently among such a topic's oldest entries.
+- A region that 0.7.0 added after a raise (BUG-5310) may never have known the first count, and takes the stride for it. That differs only in a lax topic that was raised to no multiple, or after rival counts. Each region still has exactly one primary, but two regions may choose differently among such a topic's oldest entries.
 - While a topic is unsettled or has just been raised, a fetch of a keyed atomic entry needs the epoch lane.

@@ -141,6 +141,8 @@ pub struct TopicDefinition {
     /// Whether an overrule of any lane renumbers it. That holds for a topic that has taken a deleted one's name since format 9,
     /// or it could begin where that one did. A region keeps what it had first.
     pub is_numbered_by_all_lanes: bool,
+    /// The [first counts](TopicListing::key_moduli) that older regions have told an added one, which never saw them logged.
+    pub first_moduli: BTreeMap<Origin, u32>,
 }
 
 /// The default is what a topic from before format 6 has.
@@ -600,6 +602,7 @@ impl TopicDefinition {
             config_revisions: ConfigRevisions::new(),
             is_numbered_apart: false,
             is_numbered_by_all_lanes: false,
+            first_moduli: BTreeMap::new(),
         }
     }
 
@@ -644,7 +647,17 @@ impl TopicDefinition {
             config_revisions,
             is_numbered_apart: self.is_numbered_apart,
             is_numbered_by_all_lanes: self.is_numbered_by_all_lanes,
+            first_moduli: self.first_moduli.clone(),
         }
+        .with_first_moduli(&other.first_moduli)
+    }
+
+    /// Counts only rise, so the lowest that anyone has seen of an origin is its first.
+    pub fn with_first_moduli(mut self, moduli: &BTreeMap<Origin, u32>) -> Self {
+        for (&origin, &count) in moduli {
+            self.first_moduli.entry(origin).and_modify(|known| *known = count.min(*known)).or_insert(count);
+        }
+        self
     }
 
     /// The same, once some region is known to have placed keys by this count.
@@ -744,7 +757,8 @@ impl TopicDefinition {
     pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
         let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
         let of_format_7 = ((self.loose_periods.clone(), self.config_revisions.clone()), self.group_life);
-        let since_format_8 = Trailing((self.is_numbered_apart, Trailing(self.is_numbered_by_all_lanes)));
+        let since_format_9 = Trailing((self.is_numbered_by_all_lanes, Trailing(self.first_moduli.clone())));
+        let since_format_8 = Trailing((self.is_numbered_apart, since_format_9));
         let since_format_7 = Trailing((of_format_7, since_format_8));
         (((fields, key_moduli), self.options.clone()), since_format_7).to_bytes().encode(out);
     }
@@ -755,7 +769,8 @@ impl TopicDefinition {
         let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
         let Trailing((((loose_periods, config_revisions), group_life), Trailing(since_format_8))) =
             Wire::decode(input)?;
-        let (is_numbered_apart, Trailing(is_numbered_by_all_lanes)) = since_format_8;
+        let (is_numbered_apart, Trailing((is_numbered_by_all_lanes, Trailing(first_moduli)))) =
+            since_format_8;
         Ok((
             Self {
                 name,
@@ -768,6 +783,7 @@ impl TopicDefinition {
                 config_revisions,
                 is_numbered_apart,
                 is_numbered_by_all_lanes,
+                first_moduli,
             },
             key_moduli,
         ))
@@ -857,7 +873,13 @@ mod tests {
         let of_format_7 =
             ((definition.loose_periods.clone(), definition.config_revisions.clone()), definition.group_life);
         let later = (
-            ((known, of_format_7), (definition.is_numbered_apart, definition.is_numbered_by_all_lanes)),
+            (
+                (known, of_format_7),
+                (
+                    definition.is_numbered_apart,
+                    (definition.is_numbered_by_all_lanes, definition.first_moduli.clone()),
+                ),
+            ),
             "settings".to_string(),
         )
             .to_bytes()

@@ -168,9 +168,10 @@ impl Topic {
     #[doc(hidden)]
     pub fn shard_of_key_at(&self, key: &[u8], stamp: Stamp) -> Shard {
         let raises = || self.listing.definition.raises_in(stamp.origin());
-        // A region that was added after a raise has only the raised count for the others.
+        // A region that was added after a raise has seen only the raised count of the others, and is told their first.
         let is_first = |count: &u32| raises().all(|raise| *count < raise.modulus);
-        let first = || self.listing.key_moduli.get(&stamp.origin()).copied().filter(is_first);
+        let known = [&self.listing.key_moduli, &self.listing.definition.first_moduli];
+        let first = || known.iter().filter_map(|it| it.get(&stamp.origin())).copied().filter(is_first).min();
         let raised = raises().rfind(|raise| raise.epoch <= stamp.epoch()).map(|raise| raise.modulus);
         let modulus = raised.or_else(first).unwrap_or(self.key_stride());
         self.id.shard_for(key, self.key_hash(), modulus.max(1))

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use sennit::{ReadError, Start, Until};
+use sennit::{NewTopic, ReadError, Start, Until};
 use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{AppendId, Party, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Stream};
+
+use crate::shard_counts::run;
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -406,4 +408,28 @@ fn a_new_region_joins_survivors_copies_that_lack_different_shards() {
     let new = add_region(&mut world, None);
     assert_eq!([1, 2].map(|shard| world.replay(new, &[shard])), entries[1..]);
     assert_eq!(read(&mut world, new, Start::Oldest).as_ref(), Ok(&entries[0]));
+}
+
+/// BUG-5310. Retention has taken the topic's first definition, and its stride is less than its first count.
+#[test]
+fn a_new_region_finds_a_key_where_it_was_before_a_raise() {
+    let (mut world, _) = cluster(&[3, 3]);
+    let east = world.new_process(EAST);
+    let (first, stamp) = run(&mut world, &east, async |session| {
+        let lax = NewTopic { strict_keys: false, ..NewTopic::new("ledger", 4) };
+        let first = session.client().create_topic_from(lax).await.unwrap();
+        let stamp = session.append(first.key("ann"), "1").await.unwrap();
+        session.client().resize_topic("ledger", 6).await.unwrap();
+        (first, stamp)
+    });
+    append(&mut world);
+    expire(&mut world, EAST);
+    let new = add_region(&mut world, None);
+    for region in [EAST, new] {
+        let process = world.new_process(region);
+        let raised = run(&mut world, &process, async |it| it.client().topic("ledger").await.unwrap());
+        for key in 0..20 {
+            assert_eq!(raised.shard_of_key_at(&[key], stamp), first.shard_of_key_at(&[key], stamp));
+        }
+    }
 }

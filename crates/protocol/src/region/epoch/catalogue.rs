@@ -225,8 +225,9 @@ pub(super) fn merge_retention(
 pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let Catalogue { topics, logged_for, .. } = &builder.state.catalogue;
     if !topics.is_empty() && *logged_for < regions(&ctx.setup.cluster) {
-        let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
-        for definition in definitions {
+        let with_first_counts =
+            |topic: &CatalogueEntry| topic.definition.clone().with_first_moduli(&topic.key_moduli);
+        for definition in Vec::from_iter(topics.values().map(with_first_counts)) {
             builder.write_definition(ctx.now, &definition);
         }
         change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.setup.cluster)));
