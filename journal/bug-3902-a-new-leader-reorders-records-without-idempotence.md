@@ -1,47 +1,33 @@
 # BUG-3902: a change of leader reorders the records of a producer without idempotence
 
-2027-01-09. Severity: critical. Status: **open**.
+2027-01-09. Severity: critical. Status: **partly fixed**.
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** When a partition's leader changes, a Kafka producer without idempotence can have acknowledged records stored out of order, with no error and no retry. That is the default of librdkafka, sarama and kafkajs.
+**What happens.** If the idempotence of Java's producer is turned off, as `acks=1` does, a change of a partition's leader can store its acknowledged records out of order, with no error and no retry.
 
-**How to avoid it.** Set `enable.idempotence=true`.
+**How to avoid it.** Keep its default, or set `max.in.flight.requests.per.connection=1`.
 
-When a partition's leader changes, a Kafka producer without idempotence can have records that were in flight together stored out of order. That takes no error and no retry. librdkafka does it even with `max.in.flight=1`.
-Nothing was changed in the server. [The manual](../docs/KAFKA.md#what-differs) lists it as a difference, and tells every producer to set `enable.idempotence=true`.
+**How it showed.** An independent test of Kafka's producers added nodes under librdkafka's, which had `retries=0` and asked for metadata twice a second. A few of 250,000 records were out of order, and more under cuts and pauses.
 
-**How it showed.** An independent test of Kafka's producers added nodes under producers with `retries=0` that asked for metadata twice a second. A few of 250,000 records were out of order, and more under cuts and pauses.
+**Cause.** Every broker serves every partition, and the leader was the shard's head, which moves. A client that hears of a new leader sends its next batch there, while the last is still with the old one. Nothing in the two requests says that they are of one producer.
 
-**Cause.** Every broker serves every partition. A client that hears of a new leader sends its next batch there, while the last is still with the old one. Nothing in the two requests says that they are of one producer.
+**Fix.** Every client that would do so with its default settings is given [a leader that changes only when its node stops](980-a-leader-that-lasts.md). That entry has the options, and the costs.
 
-**Remedies.** Each is worse for a producer with default settings, or leaves the bug.
+**What is left.** Java's client is still sent to the heads. To give it lasting leaders is one line, but every default producer and consumer would then pay the hop, and gain nothing from added nodes.
+As in Kafka, a batch that any such producer sends again after a failure can land behind later ones.
 
-| Remedy | Why not |
-|---|---|
-| Refuse the batch at a broker that no longer leads, as Kafka does | Every move would fail batches of every such producer, and not only of one that has just asked for metadata. Their retries would be out of order, and with `acks=0` they would be lost. |
-| Name a leader that does not move with the lane's head | Most appends would take another hop, and leaders would still change when a node is added or restarted. |
-| Hold a connection's first batch until the other brokers are done | They cannot see a request that is still in the client's queue. |
-| Refuse at the old leader with a final code, which no client sends again | That keeps the order, but every move would lose records of every such producer. |
-| Give each lane a broker id that never changes, and move only its address | Each move would cut connections, and the retries would store duplicates. |
+**With other features.** An added lane takes its parent's broker. A raise adds shards to lanes that have one. A restore or a new region begins a table of its own. Trims, erasures, overrules and quotas change no broker. The choice needs no other region, and a node with a full disk keeps its clients.
 
-**The attempt that failed.** Kafka's own rule was built: only the leader took such a batch, and the lane refused it if its head had moved. This bug's script then found 501 records out of order, where it had found 63. It was taken out.
+**The attempt that failed.** Kafka's own rule was built: only the leader took such a batch, and the lane refused it if its head had moved. This bug's script then found 501 records out of order, where it had found 63.
+librdkafka sends a batch again after `NOT_LEADER_OR_FOLLOWER`, even with `retries=0`. The bug was then closed as the client's, on the claim that Kafka reorders more. That did not hold.
 
-**The counts.** `renumbering/leaders_move_under_producers_without_idempotence.py` moves leaders with no fault, behind a proxy that delays requests by up to 30 ms. These are librdkafka's acknowledged records that were out of order, of 9,000 to 12,000 for each setting. Each number is one run on busy cores. The first in a cell is from the attempt, and the others from the check below.
+**The counts.** `renumbering/leaders_move_under_producers_without_idempotence.py` moves heads with no fault, behind a proxy that delays requests by up to 30 ms. These are librdkafka's acknowledged records that were out of order, of 9,000 to 12,000 for each setting. Each number is one run on busy cores.
 
-| Producer | Sennit | Sennit with Kafka's rule | Apache Kafka 4.4 |
-|---|--:|--:|--:|
-| `retries=0`, frequent metadata | 17, 111, 0 | 81 | 12, 0, 0, 0 |
-| `max.in.flight=1`, frequent metadata | 0, 1, 1 | 40 | 5, 0, 0, 0 |
-| Defaults | 0, 0, 0 | 60 | 482, 1, 0, 0 |
+| Producer | Before | With Kafka's rule | Now | Apache Kafka 4.4 |
+|---|--:|--:|--:|--:|
+| `retries=0`, frequent metadata | 17, 111, 0 | 81 | NOW | 12, 0, 0, 0 |
+| `max.in.flight=1`, frequent metadata | 0, 1, 1 | 40 | NOW | 5, 0, 0, 0 |
+| Defaults | 0, 0, 0 | 60 | NOW | 482, 1, 0, 0 |
 
-**A second check, on 2027-01-10,** read librdkafka's source and ran the script again.
-
-- `rd_kafka_toppar_producer_serve` waits for the old leader's answers only if the producer is idempotent.
-- `rd_kafka_handle_Produce_error` counts no retry for an error that refreshes metadata, unless it is one of transport or storage. So it sends a batch again after `NOT_LEADER_OR_FOLLOWER`, even with `retries=0`.
-- So the client puts two batches on two connections, with nothing that orders them. A broker can take the late one, have it sent again, or fail it. The first two reorder it, and the third loses it.
-- **"Kafka reorders more" did not hold.** Kafka reordered two records in three runs, counting a fourth setting, and Sennit 248 in two, nearly all in one run and all from producers that ask for metadata twice a second. The two move their leaders by different means, so the counts rank neither. Only Kafka stored records twice, one to three for a setting.
-
-What does hold is that both reorder such records, and that Sennit never reordered a producer with default settings in these runs. Java's client with `retries=0` was not run. It would get an error from Kafka where Sennit reorders.
-
-**The test.** `renumbering/a_move_of_a_lane_reorders_acknowledged_records.py` is still expected to show it.
+**Tests.** `test_a_leader_changes_only_when_its_node_stops`, mutant 3902, and `renumbering/a_move_of_a_lane_reorders_acknowledged_records.py`. `renumbering/a_move_of_a_lane_reorders_javas_records_without_idempotence.py` is listed as `open`.

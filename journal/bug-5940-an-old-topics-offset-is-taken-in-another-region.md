@@ -1,10 +1,10 @@
 # BUG-5940: an old topic's offset is taken in another region
 
-2027-01-10. Severity: critical. Status: **open**.
+2027-01-10. Severity: critical. Status: **partly fixed**.
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** In a topic that 0.6.0 or earlier made, offsets begin at 0 in every region. A consumer that stores its own offsets and moves to another region skips or repeats records, with no error.
+**What happens.** In a topic that 0.6.0 or earlier made, offsets begin at 0 in every region that 0.7.0 or earlier founded. A consumer that stores its own offsets and moves between two of those skips or repeats records, with no error.
 
 **How to avoid it.** Let a group keep the offsets, or move such consumers to a new topic.
 
@@ -12,6 +12,12 @@
 
 **Cause.** BUG-4000's fix numbers regions apart only in new topics, since consumers hold the old ones' offsets ([600](600-numberings-of-offsets.md)).
 
-**Remedy.** Not tried. Old topics could be renumbered on the operator's word, as an overrule does, with a warning in `status` until then.
+**Fix, in part.** A region that is founded at format 9 numbers every topic apart, since nobody holds an offset of it. So a cluster that had one region at the upgrade never meets the bug. The map gains a flag.
+Restores and overrules number all topics apart already, and raises, trims, erasures, growth and quotas have no part in a numbering.
 
-**Test.** `upgrades/an_old_topics_offset_skips_in_another_region.py`, listed as `open`.
+**Why no fix is possible for the offsets that are out.** Before the upgrade, east and far each gave the offset 5, for different records. A fetch from 5 in far is the same request whichever gave it.
+So far either serves both consumers, or refuses both, and the second is one that never moved.
+
+**Later offsets** can be told apart only if the regions give new ones for the same records, and still take the old. ATTEMPT
+
+**Tests.** `a_region_that_is_added_now_shares_no_offset_of_an_older_topic`, and `upgrades/an_old_topics_offset_skips_in_another_region.py`, which is listed as `open`.

@@ -17,7 +17,8 @@ use crate::broker::Caller;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Request};
 use crate::in_flight::Streak;
-use crate::{admin, group, list_offsets, metadata, peer, produce, sasl};
+use crate::peer::Software;
+use crate::{admin, group, list_offsets, metadata, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
 const NEWEST: &[(ApiKey, i16)] = &[
@@ -217,7 +218,8 @@ pub fn software_named_in(request: &Request) -> Option<String> {
 
 pub fn list_versions(request: &Request) -> Result<Bytes> {
     // This request is only ever refused. Other clients say so if it is not listed, but librdkafka would wait in silence.
-    let is_librdkafka = software_named_in(request).is_some_and(|name| peer::is_librdkafka(&name));
+    let is_librdkafka =
+        software_named_in(request).is_some_and(|name| Software::named(&name) == Software::Librdkafka);
     let listed = NEWEST.iter().filter(|(key, _)| is_librdkafka || *key != ApiKey::ConsumerGroupHeartbeat);
     let describe = |&(key, newest): &(ApiKey, i16)| {
         // librdkafka compresses only if version 0 of Produce is listed, so Kafka lists it too (KAFKA-18659).

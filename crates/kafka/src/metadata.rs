@@ -23,11 +23,15 @@ use crate::broker::Caller;
 use crate::failure::Failure;
 use crate::frame::Request;
 use crate::listing;
+use crate::peer::Software;
 use crate::source::{Source, is_merged};
 
 /// kafkajs asks with this version at most. When it retries a send, it skips the brokers that have answered, and so loses
 /// the records of a partition that has moved to one of those (BUG-3056). So such clients get one leader for everything.
 const NEWEST_WITH_ONE_LEADER: i16 = 6;
+
+/// Java's client asks with this version or a later one since 3.1, when it was idempotent by default.
+const OLDEST_OF_IDEMPOTENT_JAVA: i16 = 12;
 
 /// As Kafka's `max.request.partition.size.limit`.
 const MAX_PAGE_PARTITIONS: i32 = 2000;
@@ -80,9 +84,14 @@ pub async fn describe(caller: &Caller, asked: &Request) -> Result<MetadataRespon
     let items = topics.clone().map(|(_, listed)| 1 + listed.partitions as usize).sum::<usize>();
     listing::reserve(caller, asked, items + missing.len()).await?;
     let mut brokers = Brokers::with_replicas(caller, &client);
-    if version <= NEWEST_WITH_ONE_LEADER {
-        brokers.only_leader = Some(brokers.choose(header.client_id.as_deref().unwrap_or_default()).node_id);
-    }
+    brokers.leaders = match caller.peer.software() {
+        _ if version <= NEWEST_WITH_ONE_LEADER => {
+            Leaders::One(brokers.only_leader_for(header.client_id.as_deref().unwrap_or_default()))
+        }
+        Software::Franz | Software::Sarama => Leaders::Heads,
+        Software::Java if version >= OLDEST_OF_IDEMPOTENT_JAVA => Leaders::Heads,
+        _ => Leaders::Lasting,
+    };
     let region = client.region_name(host.origin());
     Ok(MetadataResponse::default()
         .with_cluster_id(Some(format!("{}-{region}", host.cluster().id).into()))
@@ -90,7 +99,7 @@ pub async fn describe(caller: &Caller, asked: &Request) -> Result<MetadataRespon
         .with_topics(
             topics.map(|(name, listed)| brokers.describe_topic(name, listed)).chain(missing).collect(),
         )
-        .with_brokers(brokers.up))
+        .with_brokers(brokers.listed()))
 }
 
 /// The same as [`describe`] says of topics, a page at a time (KIP-966).
@@ -179,11 +188,22 @@ pub fn choose_coordinator(client: &Client, me: &NodeInfo, shard: Shard) -> Metad
     Brokers::new(client.topology(), me).choose(shard.number()).clone()
 }
 
+/// Which brokers a client is told lead partitions. Any would do.
+#[derive(Clone, Copy, PartialEq)]
+enum Leaders {
+    /// Each shard's head, which saves a hop. It is for clients that by default keep their order when a leader changes.
+    Heads,
+    /// Each shard's [lasting broker](Topology::broker_of). Other clients send to a new leader while the old one still has a
+    /// batch of theirs (BUG-3902).
+    Lasting,
+    One(BrokerId),
+}
+
 struct Brokers {
     topology: Topology,
     /// In order of id. This one is always among them.
     up: Vec<MetadataResponseBroker>,
-    only_leader: Option<BrokerId>,
+    leaders: Leaders,
     /// Every node of the region, and how many should hold each shard.
     nodes: Vec<BrokerId>,
     wanted_replicas: usize,
@@ -194,7 +214,7 @@ impl Brokers {
         let others = topology.nodes().iter().filter(|node| node.id != me.id);
         let mut up: Vec<_> = others.chain([me]).filter_map(describe_broker).collect();
         up.sort_by_key(|broker| broker.node_id);
-        Self { topology, up, only_leader: None, nodes: Vec::new(), wanted_replicas: 0 }
+        Self { topology, up, leaders: Leaders::Heads, nodes: Vec::new(), wanted_replicas: 0 }
     }
 
     /// A lane drops a replica that fails, but Kafka's tools look for one that is out of sync. So the nodes that are down,
@@ -204,7 +224,7 @@ impl Brokers {
         let brokers = Self::new(client.topology(), host.me());
         let nodes = &host.cluster().regions[usize::from(host.origin().0)].nodes;
         let mut nodes = Vec::from_iter(nodes.iter().map(|node| broker_id(node.id)));
-        nodes.sort_by_key(|node| brokers.up.iter().any(|broker| broker.node_id == *node));
+        nodes.sort_by_key(|node| brokers.is_up(*node));
         Self { nodes, wanted_replicas: caller.broker.options.replicas, ..brokers }
     }
 
@@ -218,29 +238,62 @@ impl Brokers {
         self.up.iter().max_by_key(rank).expect("this broker is up")
     }
 
+    /// A broker that this one cannot reach may still have producers, so no other leads until the controller says so. But once
+    /// two are lost, there may be no controller.
+    fn lasting_broker(&self, shard: Shard) -> Option<BrokerId> {
+        let broker = broker_id(self.topology.broker_of(shard)?);
+        let may_be_replaced = self.topology.lost_nodes().len() <= 1 && self.topology.nodes().len() > 1;
+        (may_be_replaced || self.is_up(broker)).then_some(broker)
+    }
+
+    fn only_leader_for(&self, client_id: &str) -> BrokerId {
+        let hash = digest(&SHA256, client_id.as_bytes());
+        let shard = Shard(u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).into());
+        self.lasting_broker(shard).unwrap_or_else(|| self.choose(client_id).node_id)
+    }
+
+    fn is_up(&self, broker: BrokerId) -> bool {
+        self.up.iter().any(|it| it.node_id == broker)
+    }
+
+    /// Those that are up, and the only leader even if it is not.
+    fn listed(self) -> Vec<MetadataResponseBroker> {
+        let is_named = |it: &MetadataResponseBroker| self.leaders == Leaders::One(it.node_id);
+        let lost = self.topology.lost_nodes().iter().filter_map(describe_broker).filter(is_named);
+        self.up.iter().cloned().chain(lost).collect()
+    }
+
     fn describe_topic(&self, name: &str, listed: Listed) -> MetadataResponseTopic {
         MetadataResponseTopic::default()
             .with_name(Some(TopicName(name.to_owned().into())))
             .with_partitions(listed.shards().map(|shard| self.describe_partition(shard)).collect())
     }
 
-    /// Any broker would do as the leader, but the shard's head saves a hop.
     fn describe_partition(&self, shard: Shard) -> MetadataResponsePartition {
         let mut replicas: Vec<_> = self.topology.replicas_of(shard).iter().copied().map(broker_id).collect();
-        replicas.retain(|replica| self.up.iter().any(|broker| broker.node_id == *replica));
+        replicas.retain(|replica| self.is_up(*replica));
         if replicas.is_empty() {
             replicas.push(self.up[shard.number() as usize % self.up.len()].node_id);
         }
-        if let Some(leader) = self.only_leader {
+        let leader = match self.leaders {
+            Leaders::Heads => None,
+            Leaders::Lasting => self.lasting_broker(shard),
+            Leaders::One(leader) => Some(leader),
+        };
+        let leader = leader.unwrap_or(replicas[0]);
+        if self.is_up(leader) {
             let place = replicas.iter().position(|replica| *replica == leader).unwrap_or(0);
             replicas.swap(0, place);
             replicas[0] = leader;
         }
+        // A client that has no leader asks again soon. Given a dead one, it could stay there after a restart, and move later.
+        let is_leaderless = self.leaders == Leaders::Lasting && !self.is_up(leader);
         let others = self.nodes.iter().filter(|node| !replicas.contains(node));
         let missing = others.take(self.wanted_replicas.saturating_sub(replicas.len()));
         MetadataResponsePartition::default()
             .with_partition_index(shard.number() as i32)
-            .with_leader_id(replicas[0])
+            .with_leader_id(if is_leaderless { BrokerId(-1) } else { leader })
+            .with_error_code(if is_leaderless { ResponseError::LeaderNotAvailable.code() } else { 0 })
             .with_replica_nodes(replicas.iter().chain(missing).copied().collect())
             .with_isr_nodes(replicas)
     }

@@ -1,41 +1,58 @@
 //! The program at the other end of a connection.
 
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-/// These come with all four codecs, as librdkafka does. kafkajs and kafka-python come with only gzip.
-const WITH_EVERY_CODEC: [&str; 3] = ["apache-kafka-java", "kgo", "sarama"];
+use parking_lot::Mutex;
 
-/// Its bindings for other languages have names of their own.
-pub fn is_librdkafka(software: &str) -> bool {
-    software.contains("rdkafka") || software.starts_with("confluent-kafka")
+/// A client, by the name that it gives in `ApiVersions`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Software {
+    Java,
+    Librdkafka,
+    Franz,
+    Sarama,
+    Other,
+}
+
+impl Software {
+    pub fn named(name: &str) -> Self {
+        match name {
+            "apache-kafka-java" => Self::Java,
+            "kgo" => Self::Franz,
+            "sarama" => Self::Sarama,
+            // Its bindings for other languages have names of their own.
+            _ if name.contains("rdkafka") || name.starts_with("confluent-kafka") => Self::Librdkafka,
+            _ => Self::Other,
+        }
+    }
 }
 
 pub struct Peer {
     address: IpAddr,
-    has_every_codec: AtomicBool,
-    is_sarama: AtomicBool,
+    software: Mutex<Software>,
 }
 
 impl Peer {
     pub fn new(address: IpAddr) -> Self {
-        Self { address: address.to_canonical(), has_every_codec: false.into(), is_sarama: false.into() }
+        Self { address: address.to_canonical(), software: Software::Other.into() }
     }
 
-    /// Takes the name that the client gives in `ApiVersions`.
     pub fn note_software(&self, name: &str) {
-        self.is_sarama.store(name == "sarama", Ordering::Relaxed);
-        self.has_every_codec
-            .store(is_librdkafka(name) || WITH_EVERY_CODEC.contains(&name), Ordering::Relaxed);
+        *self.software.lock() = Software::named(name);
     }
 
+    pub fn software(&self) -> Software {
+        *self.software.lock()
+    }
+
+    /// kafkajs and kafka-python come with only gzip.
     pub fn has_every_codec(&self) -> bool {
-        self.has_every_codec.load(Ordering::Relaxed)
+        self.software() != Software::Other
     }
 
     /// sarama sends no fetch from an offset that is below the earliest, and by default goes to the end instead.
     pub fn judges_offsets_itself(&self) -> bool {
-        self.is_sarama.load(Ordering::Relaxed)
+        self.software() == Software::Sarama
     }
 
     /// As Kafka writes it.

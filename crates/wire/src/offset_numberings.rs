@@ -53,6 +53,8 @@ pub struct OffsetNumberings {
     pub lanes: Vec<u32>,
     /// Whether the region's numbered shards are numbered apart from other regions'. An older region's readers hold offsets from 0.
     pub has_shards_apart: bool,
+    /// The same for the topics that are not [apart in every region](TopicDefinition::is_numbered_apart).
+    pub has_topics_apart: bool,
 }
 
 /// What is numbered: one shard, or the merged order of several.
@@ -168,7 +170,9 @@ impl OffsetNumberings {
         let deleted_below = if added == 0 && is_one_topic { incarnations } else { 0 };
         // Another restore from the same backup may have begun only a little higher.
         let slack = if self.restored == RestoredNumbering::default() { HOLE_WIDTH / 2 } else { 0 };
-        if scope.is_apart || (scope.has_numbered_shards && self.has_shards_apart) || added > 0 {
+        let is_apart =
+            scope.is_apart || self.has_topics_apart || (scope.has_numbered_shards && self.has_shards_apart);
+        if is_apart || added > 0 {
             let first = added + incarnations + u64::from(origin.0) * REGION_SPAN;
             OffsetNumbering { first, first_for_kafka: first, deleted_below, slack, undershoot: 0 }
         } else {
@@ -378,6 +382,17 @@ mod tests {
             |it: &OffsetNumberings, lane| it.of(OffsetScope { lane, ..OffsetScope::default() }, Origin(0));
         assert_eq!(of(&before, Some(Lane(0))), of(&after, Some(Lane(2))));
         assert_eq!(of(&before, None), of(&after, None));
+    }
+
+    /// BUG-5940.
+    #[test]
+    fn a_region_that_is_added_now_shares_no_offset_of_an_older_topic() {
+        let added = OffsetNumberings { has_topics_apart: true, ..founded() };
+        let scope = OffsetScope { lane: Some(Lane(0)), topics: 1, ..Default::default() };
+        let (old, new) = (founded().of(scope, Origin(1)), added.of(scope, Origin(2)));
+        assert_eq!(old.classify(5, Some(10)), OffsetMeaning::After(5));
+        assert_eq!(new.classify(5, Some(10)), OffsetMeaning::Foreign);
+        assert_eq!(old.classify(new.first + 5, Some(10)), OffsetMeaning::Foreign);
     }
 
     #[test]

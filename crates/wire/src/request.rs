@@ -495,6 +495,8 @@ pub struct Routes {
     pub wanted_lanes: u16,
     /// How many data lanes have opened in the region, whether or not they have shards yet.
     pub open_lanes: u16,
+    /// For each lane, a node that changes only when it stops. It is empty until the lanes are placed, or if none serves Kafka's clients.
+    pub brokers: Vec<NodeId>,
 }
 
 impl Routes {

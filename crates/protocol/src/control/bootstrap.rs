@@ -233,6 +233,7 @@ impl Controller {
             map.region_uuids.0[ctx.setup.origin] = RegionUuid(ctx.random.u64(1..));
             map.elders = self.pending.elders;
             map.has_shards_apart = true;
+            map.has_topics_apart = crate::state::legacy::can_number_old_topics_apart(ctx.store.version());
             // Otherwise a disk from an earlier founding would take this one for its ancestor, or its descendant.
             if bootstrap.timeline.committed == ControllerEpoch::default() {
                 ancestry = Ancestry::without_ancestors(self.promised);

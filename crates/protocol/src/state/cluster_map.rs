@@ -286,6 +286,12 @@ pub(crate) struct ClusterMap {
     /// Those that some lane has committed. They are here too for nodes that have no lane, and for a lane that loses its log.
     #[wire(since = 8)]
     pub splits: Splits,
+    /// The node that Kafka's clients are told leads each lane, indexed by lane. It is empty if no node has that port.
+    #[wire(since = 9)]
+    pub brokers: Vec<NodeId>,
+    /// Like `has_shards_apart`, for the topics from before format 8.
+    #[wire(since = 9)]
+    pub has_topics_apart: bool,
 }
 
 /// Who decided to go on without a node.
@@ -441,6 +447,7 @@ impl ClusterMap {
             fence: Default::default(),
             wanted_lanes: self.wanted_lanes,
             open_lanes: self.open_lanes(),
+            brokers: self.brokers.clone(),
         }
     }
 
@@ -452,7 +459,12 @@ impl ClusterMap {
     /// A shard has the numbering of its founding lane, wherever it has gone since.
     pub fn numberings(&self, layout: Layout) -> OffsetNumberings {
         let lanes = self.lanes.iter().take(layout.founding_lanes().into()).map(|it| it.numbering).collect();
-        OffsetNumberings { restored: self.restored_numbering, lanes, has_shards_apart: self.has_shards_apart }
+        OffsetNumberings {
+            restored: self.restored_numbering,
+            lanes,
+            has_shards_apart: self.has_shards_apart,
+            has_topics_apart: self.has_topics_apart,
+        }
     }
 
     /// N4: gives a new numbering to every offset that an overrule of the lane may change. The epoch lane orders the other

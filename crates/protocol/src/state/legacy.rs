@@ -25,6 +25,16 @@ pub(super) fn records_keys(format: u32) -> bool {
     format >= 8
 }
 
+/// Whether a map keeps [`brokers`](super::ClusterMap::brokers).
+pub(crate) fn has_brokers(format: u32) -> bool {
+    format >= 9
+}
+
+/// Whether a map keeps [`has_topics_apart`](super::ClusterMap::has_topics_apart).
+pub(crate) fn can_number_old_topics_apart(format: u32) -> bool {
+    format >= 9
+}
+
 /// A row's last field, which format `SINCE` added. A closed row has no label, but ends early if it lacks the field.
 /// Its table must be newer than [`ROW_FORMAT`], so that only closed rows are of that format.
 #[derive(Clone, Debug, Default)]

@@ -149,6 +149,11 @@ impl FailureDetector {
             .is_some_and(|entry| entry.down || entry.heartbeat.boot_id != member.boot_id)
     }
 
+    /// Whether the node has closed its connections, and has not been heard from since.
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|entry| entry.down)
+    }
+
     /// The bytes that the node last said it moved in a second. One that is down has the most.
     pub fn traffic(&self, node: NodeId) -> u64 {
         let work = self.nodes.get(&node).filter(|it| !it.down).map(|it| it.heartbeat.health.vitals.work);

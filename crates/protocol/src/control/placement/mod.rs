@@ -1,6 +1,7 @@
 //! Which nodes hold which lane. [`planner`] makes each new map, from a view of the healthy nodes.
 
 pub(crate) mod balance;
+mod brokers;
 mod candidates;
 pub(crate) mod churn;
 mod growth;

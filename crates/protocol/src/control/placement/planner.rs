@@ -10,7 +10,7 @@ use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Time};
 
 use super::balance::Balance;
 use super::candidates::Candidates;
-use super::growth;
+use super::{brokers, growth};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::control::divergence::Divergence;
 use crate::control::health::ejection::Outliers;
@@ -143,6 +143,7 @@ impl Planner {
         if is_for_balance {
             self.balance.improve(&view, &mut map);
         }
+        brokers::assign(&view, &mut map, self.began);
         self.reconfigure_controllers(&view, &mut map);
         self.record_changes(&view, present, &map, is_for_balance);
         (map != *present).then(|| {
