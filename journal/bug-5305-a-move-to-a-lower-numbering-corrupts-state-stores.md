@@ -24,9 +24,9 @@
 **Cost.** Every group needs that mark before it can take over in an earlier region, so a failback that needed no operator now needs one command, once. The mark is a new record in `_kafka.groups`.
 An overrule or a restore only raises a region's offsets, so a group that stays is never refused, though one that leaves an overruled region may be. A new region is the highest. Raises, trims, erasures, growth and quotas change no numbering. Setting the mark needs no other region, and a full disk keeps room for it.
 
-**What is left.** Only the group's own partitions are compared. So a changelog's offsets can still fall unnoticed if only its lane was overruled in the old region, or if the inputs are topics from 0.6.0 and it is not.
+**What is left.** A region can refuse only what it has heard of. If a program works in far during a split, and is then started in east with the same state folder before any of far's commits arrive, east sees no fall. Its restoring consumer's fetch is refused, but Streams may not wait for that.
 
 **Tests.** `test_a_group_moves_to_lower_offsets_only_once_an_operator_accepts_that`, mutant 5305, and both scripts in `testing/reproductions/outside`. Tests that move a group back to east now set the mark first.
 
-**Review.** An independent test found that a refused standby in east kept the group from far, so that neither worked. Its `JoinGroup` is now refused before it takes the group. That goes by the regions' order, so a standby that is refused only for another region's overrule can still do so.
+**Review.** An independent test found that a refused standby in east kept the group from far, so that neither worked. Its `JoinGroup` is now refused before it takes the group. BUG-6100 and 6103 mended that check.
 It also found that a group which moved to east before the upgrade is refused its quiet partitions, whose last commits are far's. That is BUG-5880.

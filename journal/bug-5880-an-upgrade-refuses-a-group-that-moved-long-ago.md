@@ -1,17 +1,20 @@
 # BUG-5880: an upgrade refuses a group that moved long ago
 
-2027-01-10. Severity: medium. Status: **open**.
+2027-01-10. Severity: medium. Status: fixed.
 
-**Kind.** Outages and stalls.
+**How it showed.** An independent test of BUG-5305's fix upgraded a Kafka group that had moved to an earlier region under 0.7.0. It got `POLICY_VIOLATION` for a quiet partition.
 
-**What happens.** A Kafka group that moved to an earlier region under 0.7.0 gets `POLICY_VIOLATION` after the upgrade, for each partition on which it has not committed since that move.
+**Cause.** That partition's last commit was still the later region's, so its offset falls, and 0.7.0 could not set the mark. A later commit here could not simply stand for the operator's word, since a consumer that is refused one partition may commit another.
 
-**How to avoid it.** Run `sennit group lower-offsets NAME accept --kafka` just after you upgrade its region, and restart any consumer that had the error.
+**Fix.** Nothing says which release stored a commit, but a move can say which made it. A region that takes a group now logs the mark `refuse` first, with the lowest version, so that any operator's word outranks it.
+A group with no mark therefore came under an earlier release. If it has committed here since, its offsets have fallen already, and its older commits are not refused.
 
-**How it showed.** An independent test of BUG-5305's fix upgraded such a group, which had a quiet partition.
+| Not chosen | Why |
+|---|---|
+| Log the shard's clock at the upgrade, and trust commits below it | The busy partition's next commit would replace the evidence. |
+| Set `accept` for such groups | It would let their next move fall in silence. |
 
-**Cause.** That partition's last commit is still the later region's, so its offset falls, and 0.7.0 could not set the mark.
+**Cost.** One more record at a group's first move, which goes when the group is forgotten. It is written beside the claim, and adds no wait on another region. A region that still runs 0.7.0 warns of a malformed record, and passes over it.
+A rollback that takes the mark takes the move too. Raises, trims, erasures, growth, new regions and quotas have no bearing.
 
-**Why it is open.** A later commit in this region cannot stand for the operator's word. A consumer that is refused one partition may still commit another, and would so lift its own refusal. Nothing says which release stored a commit.
-
-**Test.** [`kafka_groups/an_upgrade_refuses_a_group_that_moved_long_ago.py`](../testing/reproductions/kafka_groups/an_upgrade_refuses_a_group_that_moved_long_ago.py), listed as `open`.
+**Tests.** `only_a_group_that_came_unmarked_and_has_committed_here_is_spared`, `test_a_commit_on_one_partition_lifts_no_refusal_of_lower_offsets_on_another`, mutant 5880, and `kafka_groups/an_upgrade_refuses_a_group_that_moved_long_ago.py`.

@@ -4,7 +4,7 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from confluent_kafka import Consumer, KafkaError, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import CLIENTS, CONFLUENT, Record, java_tool
@@ -215,6 +215,23 @@ def test_a_filtered_members_commit_lets_no_other_consumer_repeat_records(own_clu
     assert after_a_filtered_commit(3) == after_a_filtered_commit(5) == (KafkaError.POLICY_VIOLATION, -1)
     assert committed(far, "billing") == {0: FAR + 5}
     assert after_a_filtered_commit(10) == (0, FAR + 20)
+
+
+def test_streams_is_stopped_when_its_admin_client_is_refused_a_commit(own_cluster):
+    """BUG-5307. That client drops the partition, and would ask for ever."""
+    cluster, far, topic = consumed_in_a_split(own_cluster)
+    cluster.run("fault", "heal")
+    poll_until(lambda: Connection(far).committed("billing", topic)[0] == KafkaError.POLICY_VIOLATION)
+    cluster.run("group", "move", "billing", "--kafka", "--region", "far")
+    member = Member(far, topic, "billing", **{"client.id": "_group.billing-StreamThread-1-consumer", "enable.auto.commit": False})
+    poll_until(lambda: member.numbers, member)
+    for client_id, is_stopped in ("monitor", False), ("_group.billing-admin", True):
+        admin = AdminClient({"bootstrap.servers": far, "client.id": client_id})
+        asked = ConsumerGroupTopicPartitions("billing", [TopicPartition(topic, 0)])
+        assert admin.list_consumer_group_offsets([asked])["billing"].result().topic_partitions[0].error
+        errors = [it.error().code() for it in member.consumer.consume(100, 2) if it.error()]
+        assert (KafkaError.POLICY_VIOLATION in errors) == is_stopped
+    member.close()
 
 
 def test_streams_gets_every_record_once_its_group_accepts_repeats(own_cluster):

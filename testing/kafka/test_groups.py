@@ -5,14 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 from subprocess import CalledProcessError
 
 import pytest
-from confluent_kafka import Consumer, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import java_tool
 from members import Member, commit, committed, describe, new_name, poll_for, poll_until, send
 from wire import FAR, OFFSET_FETCH, Connection, one_topic, text
 
-OFFSET_COMMIT = 8
+OFFSET_COMMIT, JOIN_GROUP, HEARTBEAT, LEAVE_GROUP = 8, 11, 12, 13
 COORDINATOR_LOAD_IN_PROGRESS = 14
 
 
@@ -421,3 +421,23 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
             with pytest.raises(CalledProcessError):
                 cluster.run(*words, "--topic", "_kafka.groups")
             assert reason in capfd.readouterr().err
+
+
+def test_a_generation_is_never_reused_though_the_group_was_empty(cluster, topic):
+    """BUG-6101."""
+    group, joins = new_name(), []
+    commit(cluster.bootstrap(), group, topic, {0: 0})
+    coordinator = describe(cluster.bootstrap(), group).coordinator
+    broker, protocols = Connection(f"{coordinator.host}:{coordinator.port}"), struct.pack(">i", 1) + text("range") + bytes(4)
+    for _ in range(2):
+        joined = broker.call(JOIN_GROUP, 2, text(group) + struct.pack(">iih", 9000, 9000, 0) + text("consumer") + protocols)
+        _, error, generation = joined.take("ihi")
+        _, _, member = (joined.read(joined.take("h")[0]).decode() for _ in range(3))
+        assert error == 0
+        joins.append((generation, member))
+        heartbeats = [broker.call(HEARTBEAT, 0, text(group) + struct.pack(">i", generation) + text(it)).take("h") for _, it in joins]
+        assert heartbeats == [(KafkaError.UNKNOWN_MEMBER_ID,)] * (len(joins) - 1) + [(0,)]
+        assert broker.call(LEAVE_GROUP, 0, text(group) + text(member)).take("h") == (0,)
+        # The coordinator lets go of an empty group in its third round of upkeep.
+        poll_for(3.5)
+    assert joins[0][0] < joins[1][0]

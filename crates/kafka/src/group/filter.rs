@@ -29,6 +29,11 @@ pub fn is_streams_consumer(client_id: &str) -> bool {
     client_id.contains("-StreamThread-")
 }
 
+/// Streams asks for a commit through its admin client only to load a table as far as that.
+pub fn is_streams_admin_of(client_id: &str, group: &str) -> bool {
+    client_id.strip_suffix("-admin").and_then(group_named_by) == Some(group)
+}
+
 /// What a fetch from this offset leaves out. A consumer that has gone back before the group's commit gets everything.
 pub async fn consumed_by(
     caller: &Caller,

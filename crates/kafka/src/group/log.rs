@@ -48,6 +48,8 @@ struct Progress {
     /// When the first of that was written, and when it was read.
     oldest: Option<(SystemTime, Instant)>,
     is_fenced: bool,
+    /// When the coordinator before it began, in this region.
+    last_began_at: Option<SystemTime>,
     /// How many of the [reader's losses](ShardReader::losses_passed) the state has.
     losses_noted: u32,
     /// It has heard of an overrule or a restore that no record told of.
@@ -119,6 +121,11 @@ impl Log {
         }
     }
 
+    /// How long ago the coordinator before it began, by wall clocks. A wrong answer only changes how often rosters are logged.
+    pub fn last_tenure(&self) -> Option<Duration> {
+        self.progress.lock().last_began_at.map(|at| at.elapsed().unwrap_or_default())
+    }
+
     /// Whether it has read a successor's first record.
     pub fn is_fenced(&self) -> bool {
         self.progress.lock().is_fenced
@@ -168,6 +175,9 @@ impl Log {
             Ok(Record::Coordinator) => {
                 let is_later = |began: Stamp| entry.origin() == began.origin() && entry.stamp > began;
                 progress.is_fenced |= self.began.is_some_and(is_later);
+                if self.began.is_some_and(|began| entry.origin() == began.origin() && entry.stamp < began) {
+                    progress.last_began_at = Some(entry.time());
+                }
             }
             Ok(record) if record.is_sound() => self.state().apply(record),
             _ if entry.data.is_empty() => {}

@@ -1,7 +1,7 @@
 //! When a consumer is refused its place, and how an operator lets it go on. See journal/605.
 //!
 //! **Unless an operator has said otherwise, OffsetFetch gives no answer that would repeat records which the group committed
-//! in another region, or skip any, or fall to a lower numbering, or that takes a lost commit for none.**
+//! in another region, or skip any, or [fall to a lower numbering](super::falls), or that takes a lost commit for none.**
 //! A fetch names no group, so this is the last chance to stop
 //! the consumer. The error is the partition's, and is one on which no client resets its offset.
 
@@ -10,13 +10,12 @@ use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use sennit::kafka_groups::CONSOLE_PREFIX;
 use sennit::{AppendError, Client, ReadError, Shard, TopicError};
-use sennit_wire::{MAX_ORIGINS, OFFSET_STEP};
 
 use super::coordinators::prepare_topic;
 use super::filter::{group_named_by, is_streams_consumer};
 use super::log::Log;
 use super::resumption::{Flaw, Resumption};
-use super::stored::{Commit, Hazard, Record, Version};
+use super::stored::{Hazard, Record};
 use super::streams::is_seized;
 use super::{SHARDS, TOPIC, check_name, shard_numbered, shard_of};
 use crate::failure::Failure;
@@ -31,7 +30,6 @@ pub struct Policy<'a> {
     /// Its fetches leave out what the group has committed.
     pub is_filtered: bool,
     accepts_repeats: bool,
-    accepts_lower_offsets: bool,
     may_have_lost_commits: bool,
 }
 
@@ -49,7 +47,6 @@ impl<'a> Policy<'a> {
             is_filtered: group_named_by(client_id) == Some(group)
                 && !(accepts_repeats && is_streams_consumer(client_id)),
             accepts_repeats,
-            accepts_lower_offsets: state.accepts(group, Hazard::LowerOffsets),
             may_have_lost_commits: state.losses().may_affect(stored) && !group.starts_with(CONSOLE_PREFIX),
         }
     }
@@ -61,9 +58,6 @@ impl<'a> Policy<'a> {
 
     pub fn refusal_of(self, resumption: &Resumption) -> Option<Failure> {
         let group = self.group;
-        if resumption.is_in_lower_numbering && !self.accepts_lower_offsets {
-            return Some(refusal_of_lower_offsets(group));
-        }
         let (what, remedy) = match resumption.flaw? {
             Flaw::Skips => {
                 let reason = format!(
@@ -109,27 +103,6 @@ impl<'a> Policy<'a> {
             Failure::new(ResponseError::PolicyViolation, reason)
         })
     }
-}
-
-fn refusal_of_lower_offsets(group: &str) -> Failure {
-    let reason = format!(
-        "the group {group} has lower offsets in this region, so a program that compares offsets would skip records or lose \
-         its state; see docs/KAFKA_GROUPS.md, accept that with `sennit group lower-offsets {group} accept --kafka`, and \
-         restart its consumers"
-    );
-    Failure::new(ResponseError::PolicyViolation, reason)
-}
-
-/// For a joiner that would take an idle group from a later region, and then be refused its offsets. As a member it would keep
-/// the group from the region where it can work.
-pub fn refusal_of_takeover(log: &Log, name: &str) -> Option<Failure> {
-    let (here, state) = (log.client().origin(), log.state());
-    let group = state.group(name).filter(|_| !state.accepts(name, Hazard::LowerOffsets))?;
-    let is_free = !group.claim.lets_work(here) && !group.activity.is_busy() && !group.claim.is_reserved();
-    let would_fall = |(version, commit): &(Version, Commit)| {
-        version.origin > here && !commit.is_negative() && commit.offset >= OFFSET_STEP / MAX_ORIGINS as u64
-    };
-    (is_free && group.commits.values().any(would_fall)).then(|| refusal_of_lower_offsets(name))
 }
 
 /// Says whether a Kafka group may meet a hazard when it moves. The mark belongs to the name, so it can

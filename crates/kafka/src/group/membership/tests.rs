@@ -83,7 +83,8 @@ impl Group {
     }
 
     fn fail_over(&mut self) {
-        self.members = Membership::restore(self.members.roster().encoded, self.now).unwrap();
+        self.members =
+            Membership::restore(self.members.roster().encoded, self.now, Handover::default()).unwrap();
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -307,4 +308,18 @@ fn a_heartbeat_waits_for_the_log_only_if_it_ends_a_silence_that_was_noted() {
     group.fail_over();
     group.wait(SESSION_S - 1);
     assert_eq!(group.heartbeat("a", 2), Ok(()));
+}
+
+/// BUG-5314. Each coordinator lasts for a second, and the first one's predecessor may have answered heartbeats for two.
+#[test]
+fn a_dead_members_session_ends_though_no_coordinator_lasts_for_long() {
+    let mut group = Group::stable();
+    let handover = Handover { lease: Duration::from_secs(2), is_hasty: true };
+    for _ in 0..SESSION_S + 2 {
+        assert_eq!(group.heartbeat("b", 2), Ok(()));
+        group.members = Membership::restore(group.members.roster().encoded, group.now, handover).unwrap();
+        group.wait(1);
+    }
+    assert_eq!(group.heartbeat("b", 2), Err(RebalanceInProgress));
+    assert_eq!(group.heartbeat("a", 2), Err(UnknownMemberId));
 }
