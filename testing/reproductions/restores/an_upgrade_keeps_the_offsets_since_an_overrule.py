@@ -8,7 +8,7 @@ import time
 
 from confluent_kafka import Consumer, TopicPartition
 from loss_rig import Cluster, lane_of
-from script import main, say
+from script import BINARY, main, say
 
 
 def read(cluster, topic, offset):
@@ -37,13 +37,15 @@ def lose(cluster, topic, consume):
 
 
 def case(folder):
-    new_program, os.environ["SENNIT"], faults = os.environ["SENNIT"], os.environ["LAST_RELEASE"], []
+    faults = []
 
     def expect(label, got, wanted):
         say(label, "is right" if got == wanted else f"is {str(got)[:200]}, not {str(wanted)[:200]}")
         faults.extend([label] * (got != wanted))
 
-    cluster = Cluster(folder, "cluster", {"east": 7}).found(lanes=6)
+    cluster = Cluster(folder, "cluster", {"east": 7})
+    cluster.program = os.environ["LAST_RELEASE"]
+    cluster.found(lanes=6)
     for topic in (f"orders{n}" for n in range(99)):
         cluster.must("topic", "create", topic, "--shards", 1)
         if lane_of(cluster.run("append", "--topic", topic, "0").stdout.split()[0]) == 0:
@@ -55,7 +57,7 @@ def case(folder):
     before = {name: read(cluster, name, 0) for name in (topic, f"_merged.{topic}")}
 
     cluster.kill(*cluster.nodes("east"))
-    os.environ["SENNIT"] = new_program
+    cluster.program = BINARY
     cluster.start(*cluster.nodes("east"))
     cluster.must("status", "--wait", 60)
     for name, offsets in before.items():
