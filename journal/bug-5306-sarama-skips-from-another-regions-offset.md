@@ -14,8 +14,14 @@
 
 **Fix, in part.** A client that names itself `sarama` in `ApiVersions` is told that the earliest offset is 0, while the partition has lost no record. That stands for the same place. It then fetches from 0, or is refused a lower numbering's offset.
 
-**Why the rest is open.** The broker's only say is in those two answers, and sarama also starts from them. On a trimmed partition, an earliest offset of 0 would keep an overtaken group from ever resetting, since sarama does not reset after a fetch's error.
-An end above every numbering would have to stand for "the end at the first fetch", which can skip records, and every lag would be false. An error from `ListOffsets` would stop all consumers.
+**Why no broker can fix a higher offset.** In sarama 1.62, `chooseStartingOffset` asks for the end and then the earliest offset, and fails if the stored offset is not between them. The group's claim then asks for both again, and fetches from the end.
+
+1. None of those requests has the stored offset. They are the same, byte for byte, for a consumer whose offset a trim has overtaken, which must be allowed to reset, and for a program that looks at the range and then follows the end. So no refusal can pick this consumer out.
+2. So the offset must be found in range, and east's end must be at least far's offset.
+3. The same must hold for the other way round, so every region must give one end, above all real offsets.
+4. But every new consumer starts from that end by default, and `parseRecords` drops each record below its start. It would get nothing, ever, unless the records had offsets above that end. Those are stored in turn, and step 2 applies to them.
+
+**A lower offset on a trimmed partition** could be brought to a fetch by an earliest offset of 0. But an overtaken consumer would then seem in range too, and sarama does not reset after a fetch's error. To serve it from the oldest record would hide the trim from a program that had asked to be told. That was not built.
 
 **Cost.** A monitor that is built on sarama shows 0 as the oldest offset of such a partition, and so too high a count of records, outside the first region. Nothing is stored.
 
@@ -23,4 +29,4 @@ An end above every numbering would have to stand for "the end at the first fetch
 
 **Review.** An independent test found that goka never finished loading an empty table that began at 0. An empty partition now has its true earliest offset.
 
-That test also found that sarama, told 0 for a recreated topic, took a deleted one's offset to be in range, and rejoined for ever. Such a topic now gives its real earliest offset (`kafka_groups/sarama_never_resets_from_a_deleted_topics_offset.py`).
+That test also found that sarama, told 0 for a recreated topic, took a deleted one's offset to be in range, and rejoined for ever. The first change for that brought the skip back, which is BUG-6102.

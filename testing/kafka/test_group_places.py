@@ -8,7 +8,7 @@ from confluent_kafka.admin import AdminClient
 
 from clients import CONFLUENT
 from members import commit, committed, new_name, poll_until, send
-from wire import EARLIEST, FAR, LATEST, Connection
+from wire import API_VERSIONS, EARLIEST, FAR, LATEST, Connection
 
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
 STEP = 1 << 43
@@ -199,3 +199,36 @@ def test_a_group_moves_to_lower_offsets_only_once_an_operator_accepts_that(clust
         assert (east.committed(group, topic) == REFUSED) == (cluster.run("group", "lower-offsets", group, "--kafka") == "refuse")
         cluster.run("group", "lower-offsets", group, choice, "--kafka")
         assert east.committed(group, topic) == answer
+
+
+def test_a_commit_on_one_partition_lifts_no_refusal_of_lower_offsets_on_another(cluster):
+    """BUG-5880. Only a group that an earlier release moved is spared."""
+    topic, group, far = cluster.create_settled_topic(2), new_name(), cluster.bootstrap("far")
+    send(far, topic, range(10), 2)
+    commit(far, group, topic, {0: FAR + 4})
+    poll_until(lambda: committed(cluster.bootstrap(), group) == {0: 4})
+    cluster.run("group", "move", group, "--kafka")
+    commit(cluster.bootstrap(), group, topic, {1: 2})
+    assert Connection(cluster.brokers()["east-1"]).committed(group, topic) == REFUSED
+
+
+def test_sarama_skips_nothing_of_a_recreated_topic_from_0_or_from_a_deleted_topics_offset(cluster):
+    """BUG-6102. It goes to the end from any offset below the earliest, and never resets after a fetch."""
+    topic = cluster.create_settled_topic()
+    recreate(cluster, topic)
+    send(cluster.bootstrap("far"), topic, range(5))
+    sarama = Connection(cluster.brokers("far")["far-1"])
+    sarama.call(API_VERSIONS, 3, b"\0\x07sarama\x021\0")
+    assert sarama.list_offsets(topic, EARLIEST) == [(0, 0)]
+    assert [sarama.fetch(topic, {0: offset})[0].count for offset in [0, FAR + 3]] == [5, 5]
+    assert sarama.fetch(topic, {0: STEP + 3})[0].error == KafkaError.POLICY_VIOLATION
+
+
+def test_a_deleted_topics_commit_keeps_no_group_out_of_an_earlier_region(cluster):
+    """BUG-6103."""
+    topic, group, far = cluster.create_settled_topic(), new_name(), cluster.bootstrap("far")
+    send(far, topic, range(3))
+    assert numbers(far, topic, 3, group=group) == [0, 1, 2]
+    recreate(cluster, topic)
+    send(far, topic, [3])
+    assert numbers(cluster.bootstrap(), topic, 1, group=group) == [3]

@@ -2,8 +2,10 @@
 
 import os
 import re
+import struct
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -11,6 +13,8 @@ from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from clients import PATIENCE_S
 from conftest import Cluster, running
+from test_base_offsets import DELETE_RECORDS, log_in
+from wire import batch, one_topic
 
 RATE, RECORD_BYTES = 500_000, 1000
 # They take 8 s, after the half second's worth that may be saved up.
@@ -88,3 +92,21 @@ def test_a_record_over_its_quota_is_stored_while_its_answer_waits(secure: Cluste
     assert acknowledged == []
     secure.run("token", "quota", topic, "--append", "unlimited")
     assert producer.flush(PATIENCE_S) == 0 and acknowledged == [None]
+
+
+def test_a_fetch_that_waits_for_its_quota_gets_no_record_that_was_trimmed_meanwhile(secure: Cluster) -> None:
+    """BUG-6104. One fetch puts the token 1.9 s in debt, which the next waits out."""
+    topic = secure.create_topic()
+    token = secure.run("token", "add", topic, "--read", topic)
+    secure.run("token", "quota", topic, "--read", 10_000)
+    secure.wait_until_healthy()
+    admin, first, second = (log_in(secure, it) for it in [secure.token, token, token])
+    assert admin.produce(topic, batch([os.urandom(24_000)])) == (0, 0)
+    assert first.fetch(topic, {0: 0})[0].count == 1
+    with ThreadPoolExecutor() as pool:
+        fetch = pool.submit(lambda: (second.fetch(topic, {0: 0})[0].count, time.monotonic()))
+        time.sleep(0.3)
+        answer = admin.call(DELETE_RECORDS, 0, one_topic(topic, [struct.pack(">iq", 0, 1)]) + struct.pack(">i", 30_000))
+        trimmed_at, (count, fetched_at) = time.monotonic(), fetch.result()
+    assert answer.getvalue().endswith(struct.pack(">qh", 1, 0))
+    assert count == 0 or fetched_at < trimmed_at + 0.5
