@@ -26,8 +26,8 @@ librdkafka sends a batch again after `NOT_LEADER_OR_FOLLOWER`, even with `retrie
 
 | Producer | Before | With Kafka's rule | Now | Apache Kafka 4.4 |
 |---|--:|--:|--:|--:|
-| `retries=0`, frequent metadata | 17, 111, 0 | 81 | NOW | 12, 0, 0, 0 |
-| `max.in.flight=1`, frequent metadata | 0, 1, 1 | 40 | NOW | 5, 0, 0, 0 |
-| Defaults | 0, 0, 0 | 60 | NOW | 482, 1, 0, 0 |
+| `retries=0`, frequent metadata | 17, 111, 0 | 81 | 0 | 12, 0, 0, 0 |
+| `max.in.flight=1`, frequent metadata | 0, 1, 1 | 40 | 0 | 5, 0, 0, 0 |
+| Defaults | 0, 0, 0 | 60 | 0 | 482, 1, 0, 0 |
 
 **Tests.** `test_a_leader_changes_only_when_its_node_stops`, mutant 3902, and `renumbering/a_move_of_a_lane_reorders_acknowledged_records.py`. `renumbering/a_move_of_a_lane_reorders_javas_records_without_idempotence.py` is listed as `open`.

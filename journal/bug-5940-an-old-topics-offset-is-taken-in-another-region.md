@@ -18,6 +18,6 @@ Restores and overrules number all topics apart already, and raises, trims, erasu
 **Why no fix is possible for the offsets that are out.** Before the upgrade, east and far each gave the offset 5, for different records. A fetch from 5 in far is the same request whichever gave it.
 So far either serves both consumers, or refuses both, and the second is one that never moved.
 
-**Later offsets** can be told apart only if the regions give new ones for the same records, and still take the old. ATTEMPT
+**Later offsets** can be told apart only if the regions give new ones for the same records, and still take the old. That would move the offsets of consumers that stay where they are.
 
 **Tests.** `a_region_that_is_added_now_shares_no_offset_of_an_older_topic`, and `upgrades/an_old_topics_offset_skips_in_another_region.py`, which is listed as `open`.
