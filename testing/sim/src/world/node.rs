@@ -42,6 +42,10 @@ pub struct SimNode {
     /// How much longer than usual every one of its disk's jobs takes, and every message to or from it.
     pub sync_delay: Duration,
     pub link_delay: Duration,
+    /// How many times as long as usual its CPU takes.
+    pub cpu_factor: f64,
+    /// What its disk may move, in place of the shape's limit.
+    pub disk_bytes_per_s: Option<u64>,
     /// When its disk will have moved all the bytes of the jobs so far.
     pub disk_free_at: Time,
     /// How it is to die when its disk's [fuse](World::arm_crash) runs out.
@@ -101,6 +105,8 @@ impl SimNode {
             disk_delay: Duration::ZERO,
             sync_delay: Duration::ZERO,
             link_delay: Duration::ZERO,
+            cpu_factor: 1.0,
+            disk_bytes_per_s: None,
             disk_free_at: Time(0),
             fuse: None,
 
@@ -351,7 +357,7 @@ impl World {
     pub(super) fn charge_cpu(&mut self, id: NodeId, cost: Duration) {
         let second = self.cluster.regions[usize::from(self.region_of(id).0)].nodes.get(1);
         let is_weak = self.shape.limits.noise.has_weak_node && second.is_some_and(|it| it.id == id);
-        let cost = if is_weak { 2 * cost } else { cost };
+        let cost = if is_weak { 2 * cost } else { cost }.mul_f64(self.node(id).cpu_factor);
         if let Some(process) = &mut self.nodes[usize::from(id.0)].process {
             process.busy_until = process.busy_until.max(self.now) + cost;
             let alarm = &mut self.alarms[usize::from(id.0)];

@@ -128,7 +128,7 @@ impl Loads {
     }
 
     /// For each sample in which the nodes' delays are their own doing. Returns whether a weight rose.
-    pub fn weigh(&mut self, view: &ClusterView, map: &ClusterMap) -> bool {
+    pub fn weigh(&mut self, view: &ClusterView, map: &ClusterMap, may_rise: bool) -> bool {
         let reading = |member: &Member| {
             let health = &view.heartbeat(member.node)?.health;
             let (vitals, weight) = (&health.vitals, f64::from(health.weight_percent) / 100.0);
@@ -153,7 +153,7 @@ impl Loads {
         let readings = Vec::from_iter(view.alive.values().filter_map(reading));
         // Where most nodes wait for a core, a round trip waits at each end.
         let slack = 2 * view.detector.region_lag;
-        let raised = self.weights.sample(view.ctx.now, &readings, slack);
+        let raised = self.weights.sample(view.ctx.now, &readings, slack, may_rise);
         for &node in &raised {
             reached!("a late node gained weight");
             let weight = format!("{:.2}", self.weights.of(node));
@@ -165,7 +165,7 @@ impl Loads {
     /// A disk or a link that passes its probes has been mended, but probes take too little CPU to show that of a core.
     pub fn handle_set_aside(&mut self, view: &ClusterView, node: NodeId) {
         let lag = view.heartbeat(node).map(|it| Duration::from_micros(it.health.vitals.recurring_lag_us));
-        if lag.is_some_and(|lag| lag > MAX_PUNCTUAL_LAG + 2 * view.detector.region_lag) {
+        if super::trial("WEIGHTS", 1.0) == 1.0 && lag.is_some_and(|lag| lag > MAX_PUNCTUAL_LAG + 2 * view.detector.region_lag) {
             reached!("a node that waits for a core was set aside");
             self.weights.double(view.ctx.now, node);
         }

@@ -122,7 +122,7 @@ impl Weights {
     }
 
     /// `slack` is how late any node may be by chance. Returns the nodes whose weights rose.
-    pub(super) fn sample(&mut self, now: Time, readings: &[Reading], slack: Duration) -> Vec<NodeId> {
+    pub(super) fn sample(&mut self, now: Time, readings: &[Reading], slack: Duration, may_rise: bool) -> Vec<NodeId> {
         // A node that is overloaded may fall silent for a moment.
         self.0.retain(|node, weight| {
             readings.iter().all(|it| it.member.node != *node || it.member == weight.member)
@@ -156,7 +156,7 @@ impl Weights {
             };
             let discount = if is_proven { 1 } else { UNPROVEN_DISCOUNT };
             weight.excess += (delay - limit).min(ENOUGH_EXCESS / MIN_SAMPLES) / discount;
-            if weight.excess >= ENOUGH_EXCESS {
+            if weight.excess >= ENOUGH_EXCESS && may_rise {
                 weight.raise(
                     now,
                     if is_proven { delay.div_duration_f64(limit) } else { MIN_RAISE },
