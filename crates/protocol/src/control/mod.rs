@@ -63,6 +63,8 @@ pub(crate) struct Controller {
     churn: Churn,
     /// What a leader last said that a byte counts for on this node.
     pub weight_percent: u16,
+    /// How much of the region's [budget of moves](placement::budget) a leader last said was spent.
+    spent_moves: u16,
 }
 
 impl Controller {
@@ -88,6 +90,7 @@ impl Controller {
             prober: Prober::default(),
             churn: Churn::default(),
             weight_percent: 100,
+            spent_moves: 0,
         }
     }
 
@@ -189,8 +192,8 @@ impl Controller {
         match message {
             ControlMessage::Heartbeat(heartbeat) => self.handle_heartbeat(ctx, from, *heartbeat),
             ControlMessage::Map(map) => self.adopt(ctx, *map),
-            ControlMessage::Leading(controller_epoch, replicas) if controller_epoch >= self.promised => {
-                ctx.known.ranges.wanted_copies = replicas;
+            ControlMessage::Leading(controller_epoch, replicas, spent_moves) if controller_epoch >= self.promised => {
+                (ctx.known.ranges.wanted_copies, self.spent_moves) = (replicas, spent_moves);
                 (self.leader, self.has_met_controller) = (Some((from, ctx.now)), true);
                 self.pending = PendingCommands::default();
                 // O17: a map of this controller says whether the region has moved, and is saved with the location.
@@ -297,7 +300,7 @@ impl Controller {
             send(ctx, from, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
         }
         if leads {
-            send(ctx, from, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas));
+            send(ctx, from, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas, self.spent_moves));
         }
         let member = Member { node: from, boot_id: heartbeat.boot_id };
         let weight_percent = self.planner.as_ref().and_then(|planner| planner.weight_percent(member));
@@ -418,8 +421,9 @@ impl Controller {
         let planner = self.planner.get_or_insert_with(|| {
             reached!("a node became the controller's leader");
             tracing::info!("leading the controller");
-            Planner::new(ctx.now)
+            Planner::new(ctx.now, self.spent_moves)
         });
+        self.spent_moves = planner.spent_moves();
         planner.send_orders(ctx);
         // It would never compare its region with that one (C6).
         if self.detector.lacks_region(ctx, ctx.setup.me.node)
@@ -456,7 +460,7 @@ impl Controller {
             self.adopt(ctx, map.clone());
             for node in map.present_nodes().filter(|_| leads) {
                 send(ctx, node, ControlMessage::Map(Box::new(map.clone())));
-                send(ctx, node, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas));
+                send(ctx, node, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas, self.spent_moves));
             }
         }
     }

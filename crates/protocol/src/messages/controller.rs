@@ -14,7 +14,7 @@ pub enum ControlMessage {
     Map(Box<ClusterMap>),
     /// The leader's answer to a heartbeat.
     /// With the leader's `replicas`, which is in force while the nodes' settings differ.
-    Leading(ControllerEpoch, u8),
+    Leading(ControllerEpoch, u8, u16),
     /// With that answer, if the node's weight has changed: what a byte counts for on it, in percent.
     Weight(u16),
     Raft(ControllerEpoch, Box<RaftMessage>),

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{NodeId, TokenBucket};
+use sennit_wire::{BootId, NodeId, Time, TokenBucket};
 
 use crate::control::health::view::ClusterView;
 use crate::state::ClusterMap;
@@ -16,10 +16,11 @@ use crate::timeouts::LANE_MOVE_PERIOD;
 use super::trial;
 
 pub(super) struct Budget {
-    saved: TokenBucket,
+    /// Its balance is at most zero: the moves that have been made, and not yet earned.
+    bucket: TokenBucket,
     reserve: f64,
     /// For each fit node, how many more moves to it are free.
-    allowances: BTreeMap<NodeId, usize>,
+    allowances: BTreeMap<NodeId, (BootId, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,43 +31,44 @@ pub(super) enum Purpose {
 }
 
 impl Budget {
-    pub fn new() -> Self {
-        Self { saved: TokenBucket::FULL, reserve: 0.0, allowances: BTreeMap::new() }
+    pub fn new(now: Time, spent: u16) -> Self {
+        let mut bucket = TokenBucket::FULL;
+        bucket.fill(now, 0.0, -f64::from(spent));
+        Self { bucket, reserve: 0.0, allowances: BTreeMap::new() }
+    }
+
+    pub fn spent(&self) -> u16 {
+        -self.bucket.balance().floor() as u16
     }
 
     pub fn refill(&mut self, view: &ClusterView, map: &ClusterMap) {
-        if map.lanes.is_empty() {
-            return;
-        }
-        let nodes = view.fit.len().max(1);
-        let seats = map.lanes.iter().map(|it| it.nodes().count()).sum::<usize>().div_ceil(nodes);
-        let heads = map.lanes.len().div_ceil(nodes);
-        self.reserve = (seats + heads) as f64 * trial("CAP", 1.0);
-        self.saved.fill(view.ctx.now, trial("PERIOD", LANE_MOVE_PERIOD.as_secs_f64()).recip(), 2.0 * self.reserve);
-        self.allowances.retain(|node, _| view.fit.contains(node));
-        for &node in &view.fit {
-            self.allowances.entry(node).or_insert_with(|| {
-                let has = map.lanes.iter().filter(|it| it.has_node(node)).count();
-                let leads = map.lanes.iter().filter(|it| it.head().node == node).count();
-                seats.saturating_sub(has) + heads.saturating_sub(leads)
-            });
+        self.bucket.fill(view.ctx.now, trial("PERIOD", LANE_MOVE_PERIOD.as_secs_f64()).recip(), 0.0);
+        let nodes = view.alive.len().max(1);
+        let seats = map.lanes.len() * usize::from(view.ctx.setup.tuning.replicas);
+        let share = seats.div_ceil(nodes) + map.lanes.len().div_ceil(nodes);
+        self.reserve = share as f64 * trial("CAP", 1.0);
+        for member in view.alive.values() {
+            if self.allowances.get(&member.node).is_none_or(|(boot_id, _)| *boot_id != member.boot_id) {
+                let is_empty = !map.lanes.iter().any(|it| it.includes(*member));
+                self.allowances.insert(member.node, (member.boot_id, if is_empty { share } else { 0 }));
+            }
         }
     }
 
     pub fn has_move_for(&self, purpose: Purpose) -> bool {
-        let kept = if purpose == Purpose::Relief { 0.0 } else { self.reserve * trial("RESERVE", 1.0) };
-        self.saved.balance() >= kept + 1.0 || trial("BUDGET", 1.0) == 0.0
+        let limit = if purpose == Purpose::Relief { 2.0 * self.reserve } else { self.reserve };
+        f64::from(self.spent()) < limit || trial("BUDGET", 1.0) == 0.0
     }
 
     /// Whether a lane may go from the first replica set to the second.
     pub fn allows(&self, purpose: Purpose, present: &[NodeId], next: &[NodeId]) -> bool {
-        self.has_move_for(purpose) || self.allowances.get(&gainer(present, next)).is_some_and(|it| *it > 0)
+        self.has_move_for(purpose) || self.allowances.get(&gainer(present, next)).is_some_and(|it| it.1 > 0)
     }
 
     pub fn spend(&mut self, present: &[NodeId], next: &[NodeId]) {
         match self.allowances.get_mut(&gainer(present, next)) {
-            Some(allowance @ 1..) => *allowance -= 1,
-            _ => self.saved.spend(1.0),
+            Some((_, allowance @ 1..)) => *allowance -= 1,
+            _ => self.bucket.spend(1.0),
         }
     }
 }

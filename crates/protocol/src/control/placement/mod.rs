@@ -2,7 +2,7 @@
 
 pub(crate) mod balance;
 mod brokers;
-mod budget;
+pub(crate) mod budget;
 mod candidates;
 pub(crate) mod churn;
 mod growth;

@@ -50,9 +50,9 @@ fn max_set_aside(map: &ClusterMap) -> usize {
 }
 
 impl Planner {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, spent_moves: u16) -> Self {
         let (commands, changed, standstills, probations) = Default::default();
-        let balance = Balance::new(now);
+        let balance = Balance::new(now, spent_moves);
         Self { began: now, full_at: BTreeMap::new(), commands, changed, standstills, probations, balance }
     }
 
@@ -64,6 +64,10 @@ impl Planner {
 
     pub fn weight_percent(&self, member: Member) -> Option<u16> {
         self.balance.loads.weights.of_member(member).map(|weight| (100.0 * weight).ceil() as u16)
+    }
+
+    pub fn spent_moves(&self) -> u16 {
+        self.balance.budget.spent()
     }
 
     pub fn send_orders(&mut self, ctx: &mut NodeContext) {

@@ -141,6 +141,12 @@ impl Weights {
             let is_proven = reading.load <= UNPROVEN_LOAD_FACTOR * proven_load;
             // If another node was late with as much, the load would only go round the region, and leave all of it heavy.
             let has_failed_elsewhere = !is_proven && self.has_failed_elsewhere(node, reading.load);
+            let has_failed_elsewhere = has_failed_elsewhere && super::trial("ELSEWHERE", 1.0) == 1.0;
+            let heavy = self.0.values().filter(|it| it.value > 1.0).count();
+            let is_full = self.of(node) == 1.0 && heavy >= ((readings.len() as f64 * super::trial("HEAVY", 0.25)) as usize).max(1);
+            let steals = super::trial("STEAL", 0.0) > 0.0;
+            let calmest = self.0.iter().filter(|(_, it)| it.value > 1.0 && (now - it.late_at).as_secs_f64() > super::trial("STEAL", 0.0)).min_by_key(|(_, it)| it.late_at).map(|it| *it.0).filter(|_| steals);
+            let may_rise = may_rise && (!is_full || calmest.is_some());
             let weight = self.0.entry(node).or_insert_with(|| Weight::new(now, reading));
             weight.delay = reading.delay;
             weight.is_late = reading.delay.is_some_and(|delay| delay > limit);
@@ -163,6 +169,9 @@ impl Weights {
                     reading.load,
                 );
                 raised.push(node);
+                if let Some(calmest) = calmest.filter(|_| is_full).and_then(|it| self.0.get_mut(&it)) {
+                    (calmest.value, calmest.has_fallen) = (1.0, true);
+                }
             }
         }
         raised
