@@ -56,13 +56,18 @@ impl Budget {
     }
 
     pub fn has_move_for(&self, purpose: Purpose) -> bool {
-        let limit = if purpose == Purpose::Relief { 2.0 * self.reserve } else { self.reserve };
+        let limit = if purpose == Purpose::Relief { 3.0 * self.reserve } else { self.reserve };
         f64::from(self.spent()) < limit || trial("BUDGET", 1.0) == 0.0
     }
 
     /// Whether a lane may go from the first replica set to the second.
     pub fn allows(&self, purpose: Purpose, present: &[NodeId], next: &[NodeId]) -> bool {
         self.has_move_for(purpose) || self.allowances.get(&gainer(present, next)).is_some_and(|it| it.1 > 0)
+    }
+
+    pub fn prepay_return(&mut self, node: NodeId) {
+        self.bucket.spend(1.0);
+        self.allowances.entry(node).and_modify(|(_, allowance)| *allowance += 1);
     }
 
     pub fn spend(&mut self, present: &[NodeId], next: &[NodeId]) {

@@ -68,6 +68,9 @@ struct Weight {
     /// These two are of the last sample.
     delay: Option<Duration>,
     is_late: bool,
+    late_samples: u32,
+    spell_at: Option<Time>,
+    is_lasting: bool,
     late_at: Time,
     /// Its load when the weight last rose.
     late_load: f64,
@@ -135,6 +138,10 @@ impl Weights {
         let punctual = readings.iter().filter(|it| it.delay.is_some_and(|delay| delay <= limit));
         let proven_load = punctual.map(|it| it.load).fold(0.0, f64::max);
 
+        let is_recent = |at: Time| (now - at).as_secs_f64() < super::trial("MEMORY", 600.0);
+        let spells = self.0.values().filter(|it| it.spell_at.is_some_and(is_recent)).count();
+        let is_unsettled = spells > (readings.len() / 4).max(super::trial("FEW", 2.0) as usize);
+
         let mut raised = Vec::new();
         for reading in readings {
             let node = reading.member.node;
@@ -142,14 +149,18 @@ impl Weights {
             // If another node was late with as much, the load would only go round the region, and leave all of it heavy.
             let has_failed_elsewhere = !is_proven && self.has_failed_elsewhere(node, reading.load);
             let has_failed_elsewhere = has_failed_elsewhere && super::trial("ELSEWHERE", 1.0) == 1.0;
-            let heavy = self.0.values().filter(|it| it.value > 1.0).count();
-            let is_full = self.of(node) == 1.0 && heavy >= ((readings.len() as f64 * super::trial("HEAVY", 0.25)) as usize).max(1);
-            let steals = super::trial("STEAL", 0.0) > 0.0;
-            let calmest = self.0.iter().filter(|(_, it)| it.value > 1.0 && (now - it.late_at).as_secs_f64() > super::trial("STEAL", 0.0)).min_by_key(|(_, it)| it.late_at).map(|it| *it.0).filter(|_| steals);
-            let may_rise = may_rise && (!is_full || calmest.is_some());
             let weight = self.0.entry(node).or_insert_with(|| Weight::new(now, reading));
             weight.delay = reading.delay;
             weight.is_late = reading.delay.is_some_and(|delay| delay > limit);
+            weight.late_samples = if weight.is_late { weight.late_samples + 1 } else { weight.late_samples.saturating_sub(2) };
+            if weight.is_late && weight.late_samples >= super::trial("SPELL", 3.0) as u32 {
+                weight.spell_at = Some(now);
+            }
+            weight.is_lasting |= weight.late_samples >= super::trial("LASTING", 150.0) as u32;
+            if is_unsettled && !weight.is_lasting {
+                (weight.value, weight.excess) = (1.0, Duration::ZERO);
+                continue;
+            }
             // What was measured before a move says nothing of the node after it.
             if weight.seats != reading.seats {
                 (weight.seats, weight.excess) = (reading.seats, Duration::ZERO);
@@ -169,9 +180,6 @@ impl Weights {
                     reading.load,
                 );
                 raised.push(node);
-                if let Some(calmest) = calmest.filter(|_| is_full).and_then(|it| self.0.get_mut(&it)) {
-                    (calmest.value, calmest.has_fallen) = (1.0, true);
-                }
             }
         }
         raised
@@ -196,6 +204,9 @@ impl Weight {
             excess: Duration::ZERO,
             delay: None,
             is_late: false,
+            late_samples: 0,
+            spell_at: None,
+            is_lasting: false,
             late_at: now,
             late_load: 0.0,
             relapses: 0,
