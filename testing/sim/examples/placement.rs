@@ -17,8 +17,12 @@ const ENTRY_BYTES: usize = 20_000;
 const APPENDS_PER_NODE_S: f64 = 16.0;
 /// Nothing is counted before this, so that the first placement can settle.
 const WARM_UP_S: u64 = 40;
-const MARKS: [&str; 4] =
-    ["a lane was placed", "a lane was moved for balance", "a late node gained weight", "a slow node was set aside"];
+const MARKS: [&str; 4] = [
+    "a lane was placed",
+    "a lane was moved for balance",
+    "a late node gained weight",
+    "a slow node was set aside",
+];
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -68,9 +72,16 @@ fn main() {
                 ("heal", Some(25)) => world.mend_all(),
                 _ => {}
             }
-            if std::env::var_os("VERBOSE").is_some() && second % 20 == 0 {
-                let weights = Vec::from_iter(world.status().nodes.iter().map(|it| format!("{:.1}/{}", it.weight, it.replicas)));
-                println!("{second} {:?} {} {}", MARKS.map(Transcript::times_reached), undelivered.len(), weights.join(" "));
+            if std::env::var_os("VERBOSE").is_some() && second.is_multiple_of(20) {
+                let weights = Vec::from_iter(
+                    world.status().nodes.iter().map(|it| format!("{:.1}/{}", it.weight, it.replicas)),
+                );
+                println!(
+                    "{second} {:?} {} {}",
+                    MARKS.map(Transcript::times_reached),
+                    undelivered.len(),
+                    weights.join(" ")
+                );
             }
         }
         let is_burst = case == "burst" && (WARM_UP_S + 5..WARM_UP_S + 15).contains(&second);

@@ -192,7 +192,9 @@ impl Controller {
         match message {
             ControlMessage::Heartbeat(heartbeat) => self.handle_heartbeat(ctx, from, *heartbeat),
             ControlMessage::Map(map) => self.adopt(ctx, *map),
-            ControlMessage::Leading(controller_epoch, replicas, spent_moves) if controller_epoch >= self.promised => {
+            ControlMessage::Leading(controller_epoch, replicas, spent_moves)
+                if controller_epoch >= self.promised =>
+            {
                 (ctx.known.ranges.wanted_copies, self.spent_moves) = (replicas, spent_moves);
                 (self.leader, self.has_met_controller) = (Some((from, ctx.now)), true);
                 self.pending = PendingCommands::default();
@@ -300,7 +302,11 @@ impl Controller {
             send(ctx, from, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
         }
         if leads {
-            send(ctx, from, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas, self.spent_moves));
+            send(
+                ctx,
+                from,
+                ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas, self.spent_moves),
+            );
         }
         let member = Member { node: from, boot_id: heartbeat.boot_id };
         let weight_percent = self.planner.as_ref().and_then(|planner| planner.weight_percent(member));
@@ -460,7 +466,11 @@ impl Controller {
             self.adopt(ctx, map.clone());
             for node in map.present_nodes().filter(|_| leads) {
                 send(ctx, node, ControlMessage::Map(Box::new(map.clone())));
-                send(ctx, node, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas, self.spent_moves));
+                send(
+                    ctx,
+                    node,
+                    ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas, self.spent_moves),
+                );
             }
         }
     }

@@ -13,7 +13,8 @@ pub enum ControlMessage {
     /// An agreed map, from anyone who has it.
     Map(Box<ClusterMap>),
     /// The leader's answer to a heartbeat.
-    /// With the leader's `replicas`, which is in force while the nodes' settings differ.
+    /// With the leader's `replicas`, which is in force while the nodes' settings differ, and the moves for balance that the
+    /// region has yet to earn, from which the next leader goes on.
     Leading(ControllerEpoch, u8, u16),
     /// With that answer, if the node's weight has changed: what a byte counts for on it, in percent.
     Weight(u16),

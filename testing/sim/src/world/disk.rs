@@ -39,7 +39,7 @@ impl World {
         node.written_bytes += seen.bytes;
         seen.synced.iter().for_each(|record| self.checks.record_synced(id, record));
 
-        let bytes_per_s = node.disk_bytes_per_s.or(self.shape.limits.disk_bytes_per_s);
+        let bytes_per_s = self.shape.limits.disk_bytes_per_s;
         done.took = Some(self.now - began);
         if node.disk.is_dead() {
             self.exit(id, &done);

@@ -252,11 +252,6 @@ impl World {
         self.node_mut(node).sync_delay = delay;
     }
 
-    /// Holds the node's disk to this rate, as a cloud volume is that has spent its credits.
-    pub fn limit_disk(&mut self, node: NodeId, bytes_per_s: Option<u64>) {
-        self.node_mut(node).disk_bytes_per_s = bytes_per_s;
-    }
-
     /// Makes all that the node [computes](crate::CpuCost) take this many times as long as usual.
     pub fn slow_cpu(&mut self, node: NodeId, factor: f64) {
         self.node_mut(node).cpu_factor = factor;

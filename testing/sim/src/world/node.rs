@@ -44,8 +44,6 @@ pub struct SimNode {
     pub link_delay: Duration,
     /// How many times as long as usual its CPU takes.
     pub cpu_factor: f64,
-    /// What its disk may move, in place of the shape's limit.
-    pub disk_bytes_per_s: Option<u64>,
     /// When its disk will have moved all the bytes of the jobs so far.
     pub disk_free_at: Time,
     /// How it is to die when its disk's [fuse](World::arm_crash) runs out.
@@ -106,7 +104,6 @@ impl SimNode {
             sync_delay: Duration::ZERO,
             link_delay: Duration::ZERO,
             cpu_factor: 1.0,
-            disk_bytes_per_s: None,
             disk_free_at: Time(0),
             fuse: None,
 

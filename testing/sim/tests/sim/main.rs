@@ -70,6 +70,7 @@ mod pacing;
 mod places_in_raises;
 mod planned_moves;
 mod reader_costs;
+mod rest;
 mod restored_point;
 mod restored_regions;
 mod restores;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
+use super::burst::Burst;
 use super::weights::{Reading, Weights};
 use crate::control::health::view::ClusterView;
 use crate::state::{ClusterMap, Member};
@@ -17,12 +18,16 @@ use crate::timeouts::{LOAD_SAMPLE_INTERVAL, MAX_PUNCTUAL_LAG};
 /// A seat's figure is the mean of its samples, and a moving average once it has had so many: a minute's worth.
 const AVERAGED_SAMPLES: u32 = 60;
 
+/// With fewer samples than this, nothing is usual yet, and so nothing is a burst.
+const SETTLED_SAMPLES: u32 = 10;
+
 /// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
 const IDLE_BYTES_PER_S: f64 = 100_000.0;
 
 pub(crate) struct Loads {
     seats: BTreeMap<(Lane, usize), Seat>,
     sampled_at: Time,
+    burst: Burst,
     pub weights: Weights,
 }
 
@@ -90,7 +95,7 @@ impl Utilisation<'_> {
 
 impl Loads {
     pub fn new(now: Time) -> Self {
-        Self { seats: BTreeMap::new(), sampled_at: now, weights: Weights::default() }
+        Self { seats: BTreeMap::new(), sampled_at: now, burst: Burst::None, weights: Weights::default() }
     }
 
     /// Returns whether a sample was due.
@@ -116,8 +121,9 @@ impl Loads {
                 }
             }
         }
+        self.update_burst(view.ctx.now, &samples);
         // A lull says nothing of where the load will be, and must not undo the moves made for it.
-        if samples.iter().any(|(_, work)| work.received >= IDLE_BYTES_PER_S) {
+        if !self.is_in_burst() && samples.iter().any(|(_, work)| work.received >= IDLE_BYTES_PER_S) {
             for (seat, sample) in samples {
                 let seat = self.seats.entry(seat).or_default();
                 seat.samples = AVERAGED_SAMPLES.min(seat.samples + 1);
@@ -125,6 +131,21 @@ impl Loads {
             }
         }
         true
+    }
+
+    fn update_burst(&mut self, now: Time, samples: &[((Lane, usize), Traffic)]) {
+        let settled = || samples.iter().filter(|(seat, _)| self.seats[seat].samples >= SETTLED_SAMPLES);
+        let intake: f64 = settled().map(|(_, work)| work.received).sum();
+        let usual: f64 = settled().map(|(seat, _)| self.seats[seat].work.received).sum();
+        self.burst = self.burst.after(now, intake / usual.max(IDLE_BYTES_PER_S));
+        if self.burst == Burst::Outlasted {
+            reached!("a burst lasted long enough to be the load");
+            self.seats.values_mut().for_each(|seat| seat.samples = 0);
+        }
+    }
+
+    pub fn is_in_burst(&self) -> bool {
+        matches!(self.burst, Burst::UnderWay { .. })
     }
 
     /// For each sample in which the nodes' delays are their own doing. Returns whether a weight rose.
@@ -162,13 +183,15 @@ impl Loads {
         !raised.is_empty()
     }
 
-    /// A disk or a link that passes its probes has been mended, but probes take too little CPU to show that of a core.
+    /// Probes take too little CPU to show that a core has been mended, and write too little to show a limit on a disk's
+    /// rate. So a node that waits for a core gains weight at once, and any other when its return turns out to be wrong.
     pub fn handle_set_aside(&mut self, view: &ClusterView, node: NodeId) {
         let lag = view.heartbeat(node).map(|it| Duration::from_micros(it.health.vitals.recurring_lag_us));
-        if super::trial("WEIGHTS", 1.0) == 1.0 && lag.is_some_and(|lag| lag > MAX_PUNCTUAL_LAG + 2 * view.detector.region_lag) {
+        let is_starved = lag.is_some_and(|lag| lag > MAX_PUNCTUAL_LAG + 2 * view.detector.region_lag);
+        if is_starved {
             reached!("a node that waits for a core was set aside");
-            self.weights.double(view.ctx.now, node);
         }
+        self.weights.handle_set_aside(view.ctx.now, node, is_starved);
     }
 
     /// The head's place is 0.

@@ -3,6 +3,7 @@
 pub(crate) mod balance;
 mod brokers;
 pub(crate) mod budget;
+mod burst;
 mod candidates;
 pub(crate) mod churn;
 mod growth;
@@ -10,8 +11,3 @@ mod heal;
 pub(crate) mod load;
 pub(crate) mod planner;
 mod weights;
-
-/// A switch for the trials of journal/951.
-fn trial(name: &str, default: f64) -> f64 {
-    std::env::var(format!("P_{name}")).map_or(default, |it| it.parse().expect("a number"))
-}
