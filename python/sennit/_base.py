@@ -167,11 +167,12 @@ class Pending:
 @dataclass(eq=False, repr=False)
 class Reader:
     _native: _native.Reader
+    _is_reading = False
 
     @property
     def bookmark(self) -> str:
         """The place just after the last entry that was returned. It resumes in any region."""
-        return self._native.bookmark()
+        return self._native.bookmark(self._is_reading)
 
     def resume(self, *, follow: bool = False) -> None:
         """Goes on from the bookmark, to the present end or for ever, whether or not it had ended. Raises ValueError if it is closed.

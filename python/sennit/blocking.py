@@ -340,6 +340,7 @@ class Pending(_base.Pending):
 
 # Ctrl-C can be raised after a native read has taken its entries, so each read puts them back (src/handout.rs).
 # No helper may do that for it, since Ctrl-C can be raised as the helper returns too.
+# A signal's handler can run at that point as well, so until a read has returned, nothing may count its entries as given.
 class Reader(_base.Reader):
     """An iterator of entries. It fetches only a bounded way ahead, and ends at an error that is not retryable."""
 
@@ -348,6 +349,7 @@ class Reader(_base.Reader):
 
     def __next__(self) -> Entry:
         task = self._native.take(False)
+        self._is_reading = True
         try:
             for entry in task.wait():
                 return entry
@@ -356,11 +358,14 @@ class Reader(_base.Reader):
         except BaseException:
             self._native.put_back(task)
             raise
+        finally:
+            self._is_reading = False
         raise StopIteration
 
     def batch(self, timeout: float | None = None) -> list[Entry]:
         """Waits for an entry, and returns all that are ready: none at the end. TimeoutError loses nothing."""
         task = self._native.take(True)
+        self._is_reading = True
         try:
             return task.wait(timeout)
         except SennitError:
@@ -368,6 +373,8 @@ class Reader(_base.Reader):
         except BaseException:
             self._native.put_back(task)
             raise
+        finally:
+            self._is_reading = False
 
 
 class Member(_base.Member):
@@ -377,6 +384,12 @@ class Member(_base.Member):
     Replaced, discard all work since the last commit, and read on.
     The next commit covers every entry that it has returned, so call `rewind` if you drop work for any other reason.
     """
+
+    _is_reading = False
+
+    def _check_not_reading(self) -> None:
+        if self._is_reading:
+            raise RuntimeError("another thread or task is waiting on this object")
 
     def process(self, handler: Callable[[Entry], Output | None]) -> None:
         """Gives each entry to `handler`, and then commits it, with the Output that the handler returns if there is one.
@@ -404,6 +417,7 @@ class Member(_base.Member):
 
     def __next__(self) -> Entry:
         task = self._native.take(1)
+        self._is_reading = True
         try:
             for entry in task.wait():
                 return entry
@@ -412,11 +426,14 @@ class Member(_base.Member):
         except BaseException:
             self._native.put_back(task)
             raise
+        finally:
+            self._is_reading = False
         raise StopIteration
 
     def batch(self, timeout: float | None = None, *, limit: int = 1000) -> list[Entry]:
         """Waits for an entry, and returns up to `limit` that are ready: none at the end."""
         task = self._native.take(limit)
+        self._is_reading = True
         try:
             return task.wait(timeout)
         except SennitError:
@@ -424,15 +441,19 @@ class Member(_base.Member):
         except BaseException:
             self._native.put_back(task)
             raise
+        finally:
+            self._is_reading = False
 
     def commit(self) -> None:
         """Stores the place after every entry that it has returned. If this fails, they come again."""
+        self._check_not_reading()
         self._native.commit().wait()
 
     def commit_with(
         self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
     ) -> Stamp:
         """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
+        self._check_not_reading()
         self._native.expect_result()
         try:
             return self._native.commit_with(shards, data, key, _base.pairs(headers)).wait()

@@ -86,9 +86,11 @@ impl<E: Clone> Handout<E> {
         (self.vouched_at.elapsed() >= TRIM_LEASE).then(|| copies.filter(|(shard, _)| is_read(*shard)).collect())
     }
 
-    /// The stamps of the entries that have been given.
-    pub fn given(&self) -> impl Iterator<Item = Stamp> {
-        self.outcome.iter().flatten().take(self.given).map(|entry| entry.get().stamp)
+    /// The stamps of the entries that have been given, or were before the last read, unless nothing else is left.
+    pub fn given_in_part(&self, omits_last_read: bool) -> Option<impl Iterator<Item = Stamp>> {
+        let given = if omits_last_read { self.given_before } else { self.given };
+        let stamps = self.outcome.iter().flatten().take(given).map(|entry| entry.get().stamp);
+        (given < self.outcome.as_ref().map_or(1, Vec::len)).then_some(stamps)
     }
 
     /// At least one entry, unless there are none left.

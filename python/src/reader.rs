@@ -86,14 +86,13 @@ impl Reader {
         Ok(())
     }
 
-    fn bookmark(&self) -> String {
+    /// While a read has yet to return, its entries do not count.
+    fn bookmark(&self, is_reading: bool) -> String {
         let state = self.state.lock();
         let after = state.source.bookmark();
-        if !state.handout.has_more() {
-            return after.to_string();
-        }
+        let Some(given) = state.handout.given_in_part(is_reading) else { return after.to_string() };
         let mut place = Bookmark { signed: after.signed, ..state.before.clone() };
-        for stamp in state.handout.given() {
+        for stamp in given {
             place.delivered[stamp.origin()] = stamp;
             place.anchors.0[stamp.origin()] = after.anchors.0[stamp.origin()];
         }

@@ -16,11 +16,12 @@ class Interrupt(BaseException):
 
 
 @contextmanager
-def interrupted():
+def interrupted(handler=lambda: None):
     def profile(frame, event, argument):
         is_blocking = event in ("c_return", "c_exception") and argument.__name__ == "wait"
         is_asyncio = event == "return" and frame.f_code.co_name == "_finish" and isinstance(argument, list)
         if is_blocking or is_asyncio:
+            handler()
             raise Interrupt
 
     with pytest.raises(Interrupt):
@@ -83,6 +84,21 @@ def test_an_interrupted_read_gives_nothing_that_is_trimmed_meanwhile(session, or
                 source.batch()
         with pytest.raises(sennit.Trimmed):
             list(session.read(orders, start=reader.bookmark))
+
+
+def test_a_handler_that_runs_as_a_native_read_returns_covers_none_of_its_entries(session, orders, shard):
+    reader, seen = session.read(orders), []
+    with session.join_group(f"packer-{shard}", orders) as member:
+
+        def commit():
+            with pytest.raises(RuntimeError, match="waiting on this object"):
+                member.commit()
+
+        for source, handler in [(reader, lambda: seen.append(reader.bookmark)), (member, commit)]:
+            assert next(source).data == b"a"
+            with interrupted(handler):
+                source.batch()
+    assert [entry.data for entry in session.read(orders, start=seen[0])] == [b"b", b"c"]
 
 
 def test_a_member_commits_nothing_that_an_interrupted_read_had_taken(session, orders, shard):
