@@ -57,8 +57,12 @@ impl Block {
         chunks.sort_by_key(|(_, chunk)| chunk.shard);
 
         let (mut frames, mut start, mut end, mut frame_bytes) = (Vec::new(), 0, 0, 0);
-        let mut put =
-            |chunks: &[(u64, ShardChunk)]| frames.push((chunks[0].1.shard, out.put(&encode_frame(chunks))));
+        let mut put = |chunks: &[(u64, ShardChunk)]| {
+            let frame = encode_frame(chunks);
+            // Every replica runs this code, and then deletes the originals.
+            assert!(holds(&frame, chunks), "a frame must give back the chunks that it was made from");
+            frames.push((chunks[0].1.shard, out.put(&frame)));
+        };
         for of_shard in chunks.chunk_by(|left, right| left.1.shard == right.1.shard) {
             let bytes: usize = of_shard.iter().map(|(_, chunk)| chunk.bytes.len()).sum();
             // Admissions have a frame to themselves.
@@ -160,8 +164,23 @@ fn admission_stride(chunks: &[(u64, ShardChunk)]) -> Option<usize> {
     (numbers + count / 2).checked_div(count).filter(|stride| *stride > 0)
 }
 
+/// Whether the frame decodes to these chunks, each with its row.
+fn holds(frame: &[u8], chunks: &[(u64, ShardChunk)]) -> bool {
+    let mut expected = chunks.iter().map(|(row, chunk)| (*row, chunk.parts()));
+    let matches = |row, chunk| (expected.next() == Some((row, chunk))).then_some(());
+    for_each_chunk(&mut frame.into(), matches).is_ok() && expected.next().is_none()
+}
+
 /// Adds each of the frame's chunks to those of its row.
 pub fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>>]) -> Result<(), Malformed> {
+    for_each_chunk(frame, |row, chunk| rows.get_mut(row as usize).map(|chunks| chunks.push(chunk)))
+}
+
+/// Hands over each chunk and its row. It fails if `accept` returns nothing.
+fn for_each_chunk<'a>(
+    frame: &'a mut Cow<[u8]>,
+    mut accept: impl FnMut(u64, ChunkParts<'a>) -> Option<()>,
+) -> Result<(), Malformed> {
     let mut input = &frame[..];
     let (stride, list_bytes): (usize, usize) = (take_number(&mut input)?, take_number(&mut input)?);
     take_slice(&mut input, list_bytes)?;
@@ -192,7 +211,7 @@ pub fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>
             ),
             entries: take_slice(&mut entries, length)?,
         };
-        rows.get_mut(row as usize).ok_or(Malformed("a frame names no row"))?.push(chunk);
+        accept(row, chunk).ok_or(Malformed("a frame names no row"))?;
         previous = PreviousChunk { shard, row, epoch, lane_and_origin, time, total: total.unwrap_or(0) };
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::io;
 use std::ops::Range;
 
 use sennit_wire::{Wire, checksum};
@@ -17,9 +18,15 @@ const MAX_PLAIN_BYTES: usize = 2 * sennit_wire::frame::MAX_FRAME_BYTES;
 
 thread_local! {
     // Making a context takes longer than using it on a section.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(compressor().expect("the settings are valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+fn compressor() -> io::Result<Compressor<'static>> {
+    let mut zstd = Compressor::new(ZSTD_LEVEL)?;
+    // A section's own checksum is taken after compression. This one makes a fault before that into damage, which is repaired.
+    zstd.include_checksum(true)?;
+    Ok(zstd)
 }
 
 /// Where a section is, and what it must hold.
