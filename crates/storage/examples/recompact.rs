@@ -40,6 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for second in 0..90 {
         store.maintain(now + 1000 * second, &EpochVector::default());
         store.pause_compaction(second < 45);
+        fs::write("/proc/thread-self/comm", if (45..89).contains(&second) { "compact" } else { "other" })?;
         loop {
             if store.wants_checkpoint() {
                 store.checkpoint(identity.layout.all_lanes().map(|lane| (lane, Bytes::new())).collect());
@@ -69,6 +70,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("warm", Selection::Only(vec![Shard(last.min(20))])),
         ("cold", Selection::Only(vec![Shard(last)])),
     ] {
+        fs::write("/proc/thread-self/comm", name)?;
         let (mut ns, mut bytes) = (0.0, 0);
         for &stream in &streams {
             let mut from = 1;

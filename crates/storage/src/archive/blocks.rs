@@ -99,7 +99,7 @@ impl SortedBlock {
         let is_sound =
             |row: &Record| row.chunks().all(|it| it.is_intact()) && row.shards().is_sorted_by(|a, b| a < b);
         rows.iter().all(is_sound).then(|| Self {
-            sections: Block::write(rows, output),
+            sections: Block::write(rows, output).0,
             rows: rows.len() as u32,
             open_reservations: rows[rows.len() - 1].header().open_reservations.clone(),
             shards: ShardPart::all_in(rows),

@@ -245,7 +245,8 @@ impl CompactionWriter {
             bytes += MIN_RECORD_BYTES.max(record.plain_bytes() as u64);
             span.first = held.end() + 1;
             self.unpacked_bytes += record.bytes().len() as u64;
-            let record = record.expanded();
+            // The rules may walk its entries several times, and each walk would expand them.
+            let record = if self.sweep.may_apply_to(span.extent.stream) { record.expanded() } else { record };
             let swept = self.sweep.apply(&record);
             self.has_swept |= swept.is_some();
             let record = swept.unwrap_or(record);
@@ -259,9 +260,7 @@ impl CompactionWriter {
     }
 
     fn add(&mut self, record: Record, held: RangeInclusive<Index>) {
-        // Zstandard does better on the entries themselves, and finds repeats across chunks.
-        let record = record.expanded();
-        let (bytes, wall_ms) = (record.bytes().len() as u64, record.stream_state().wall_ms);
+        let (bytes, wall_ms) = (record.plain_bytes() as u64, record.stream_state().wall_ms);
         // No trim has to end among records that retention has passed, and there may be years of them.
         let CompactionLimits { extent_bytes, extent_ms, .. } = match self.sweep.has_passed(&record) {
             true => CompactionLimits { extent_bytes: None, extent_ms: None, ..self.limits },

@@ -43,6 +43,10 @@ impl DropRules {
         self.purge.apply(cut.as_ref().unwrap_or(record)).or(cut)
     }
 
+    pub(crate) fn may_apply_to(&self, stream: Stream) -> bool {
+        self.purge.version != 0 || self.cutoffs.contains_key(&stream)
+    }
+
     fn apply_cutoffs(&self, record: &Record) -> Option<Record> {
         let stream = record.header().stream;
         // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.

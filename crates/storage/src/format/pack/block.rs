@@ -21,10 +21,10 @@ use sennit_wire::{
 
 use super::delta::{self, unzigzag, zigzag};
 use super::section::PackOutput;
-use super::{ByShard, Section};
+use super::{ByShard, PackedShard, Section};
 
 /// Small shards share a frame up to this size. Larger frames compress better, and cost a cold shard more.
-const FRAME_BYTES: usize = 16 << 10;
+const FRAME_BYTES: u32 = 16 << 10;
 
 /// Set beside a chunk's lane and origin if it has a total. No pack from before format 6 has it.
 const HAS_TOTAL: u64 = 1 << 16;
@@ -47,43 +47,44 @@ impl Block {
         self.stream_state.position.index
     }
 
-    /// Writes consecutive rows, of which there must be one at least.
-    pub fn write(rows: &[Record], out: &mut PackOutput) -> Self {
+    /// Writes consecutive rows, of which there must be one at least. Returns what they have of each shard too.
+    pub fn write(rows: &[Record], out: &mut PackOutput) -> (Self, Vec<PackedShard>) {
         let headers: Vec<_> = rows.iter().map(|row| (row.header().to_bytes(), row.changes())).collect();
         let headers = out.put(&headers.to_bytes());
         let chunks =
             rows.iter().zip(0..).flat_map(|(row, number)| row.chunks().map(move |chunk| (number, chunk)));
-        let mut chunks: Vec<_> = chunks.collect();
-        chunks.sort_by_key(|(_, chunk)| chunk.shard);
+        let chunks: Vec<_> = chunks.collect();
+        let mut sorted = Vec::from_iter(&chunks);
+        sorted.sort_by_key(|(_, chunk)| chunk.shard);
 
-        let (mut frames, mut start, mut end, mut frame_bytes) = (Vec::new(), 0, 0, 0);
-        let mut put = |chunks: &[(u64, ShardChunk)]| {
-            let frame = encode_frame(chunks);
-            // Every replica runs this code, and then deletes the originals.
-            assert!(holds(&frame, chunks), "a frame must give back the chunks that it was made from");
-            frames.push((chunks[0].1.shard, out.put(&frame)));
-        };
-        for of_shard in chunks.chunk_by(|left, right| left.1.shard == right.1.shard) {
-            let bytes: usize = of_shard.iter().map(|(_, chunk)| chunk.bytes.len()).sum();
+        let (mut frames, mut shards, mut start, mut end, mut frame_bytes) = (Vec::new(), Vec::new(), 0, 0, 0);
+        let mut put = |chunks: &[&(u64, ShardChunk)]| frames.push((chunks[0].1.shard, put_frame(chunks, out)));
+        for of_shard in sorted.chunk_by(|left, right| left.1.shard == right.1.shard) {
+            let mut packed = PackedShard { shard: of_shard[0].1.shard, ..PackedShard::default() };
+            for (_, chunk) in of_shard {
+                packed.newest = packed.newest.max(chunk.newest);
+                packed.bytes += (chunk.bytes.len() + chunk.saved_bytes()) as u32;
+            }
             // Admissions have a frame to themselves.
-            let is_apart =
-                [&chunks[start].1, &of_shard[0].1].iter().any(|chunk| chunk.shard == Shard::ADMISSIONS);
-            if start < end && (frame_bytes + bytes > FRAME_BYTES || is_apart) {
-                put(&chunks[start..end]);
+            let is_apart = [sorted[start].1.shard, packed.shard].contains(&Shard::ADMISSIONS);
+            if start < end && (frame_bytes + packed.bytes > FRAME_BYTES || is_apart) {
+                put(&sorted[start..end]);
                 (start, frame_bytes) = (end, 0);
             }
-            (end, frame_bytes) = (end + of_shard.len(), frame_bytes + bytes);
+            (end, frame_bytes) = (end + of_shard.len(), frame_bytes + packed.bytes);
+            shards.push(packed);
         }
         if start < end {
-            put(&chunks[start..end]);
+            put(&sorted[start..end]);
         }
-        Self {
+        let block = Self {
             first: rows[0].first_index(),
             stream_state: *rows[rows.len() - 1].stream_state(),
-            bytes: rows.iter().map(|row| row.bytes().len() as u32).sum(),
+            bytes: rows.iter().map(|row| row.plain_bytes() as u32).sum(),
             headers,
             frames: ByShard(frames),
-        }
+        };
+        (block, shards)
     }
 
     /// Puts the rows together again, with the chunks of only these frames. Returns nothing if they are malformed.
@@ -118,13 +119,31 @@ struct PreviousChunk {
     total: u64,
 }
 
-fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
-    let (mut list, mut previous) = (Vec::new(), PreviousChunk::default());
+/// Writes chunks, each with its row. Those that a head has compressed are expanded, since zstd does far better on the
+/// entries themselves. One that is malformed stays as it is.
+fn put_frame(chunks: &[&(u64, ShardChunk)], out: &mut PackOutput) -> Section {
+    let compressed = || chunks.iter().map(|(_, chunk)| chunk).filter(|chunk| chunk.is_compressed());
+    let mut expanded = Vec::with_capacity(compressed().map(|it| it.bytes.len() + it.saved_bytes()).sum());
+    let places = Vec::from_iter(chunks.iter().map(|(_, chunk)| {
+        let start = expanded.len();
+        (chunk.is_compressed() && chunk.expand_into(&mut expanded).is_ok()).then_some(start..expanded.len())
+    }));
+    let plain = Vec::from_iter(chunks.iter().zip(places).map(|((row, chunk), place)| {
+        (*row, ChunkParts { entries: place.map_or(chunk.parts().entries, |it| &expanded[it]), ..chunk.parts() })
+    }));
+    let frame = encode_frame(&plain, admission_stride(chunks));
+    // Every replica runs this code, and then deletes the originals.
+    assert!(holds(&frame, &plain), "a frame must give back the chunks that it was made from");
+    out.put(&frame)
+}
+
+fn encode_frame(chunks: &[(u64, ChunkParts)], stride: Option<usize>) -> Vec<u8> {
+    let (mut list, mut previous) = (Vec::with_capacity(16 * chunks.len()), PreviousChunk::default());
     for &(row, chunk) in chunks {
         let (shard, epoch) = (chunk.shard.0, chunk.newest.epoch().0);
         let flags = chunk.total.map_or(0, |_| HAS_TOTAL) | if chunk.records_keys { RECORDS_KEYS } else { 0 };
         let lane_and_origin = u64::from(chunk.newest.wide() as u16) | flags;
-        let time = chunk.parts().time_ms;
+        let time = chunk.time_ms;
         let fields = [
             shard - previous.shard,
             if shard == previous.shard { row - previous.row } else { row },
@@ -132,7 +151,7 @@ fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
             chunk.newest.tick(),
             lane_and_origin ^ previous.lane_and_origin,
             zigzag(time.wrapping_sub(previous.time)),
-            chunk.parts().entries.len() as u64,
+            chunk.entries.len() as u64,
         ];
         fields.into_iter().for_each(|field| put_varint(&mut list, field));
         if let Some(total) = chunk.total {
@@ -141,11 +160,11 @@ fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
         previous =
             PreviousChunk { shard, row, epoch, lane_and_origin, time, total: chunk.total.unwrap_or(0) };
     }
-    let entries = || chunks.iter().map(|(_, chunk)| chunk.parts().entries);
+    let entries = || chunks.iter().map(|(_, chunk)| chunk.entries);
     let filter = |stride| Some((stride, delta::apply(&entries().collect::<Vec<_>>().concat(), stride)?));
-    let filtered = admission_stride(chunks).and_then(filter);
+    let filtered = stride.and_then(filter);
     let mut frame =
-        Vec::with_capacity(list.len() + chunks.iter().map(|(_, chunk)| chunk.bytes.len()).sum::<usize>());
+        Vec::with_capacity(16 + list.len() + entries().map(<[u8]>::len).sum::<usize>());
     put_varint(&mut frame, filtered.as_ref().map_or(0, |(stride, _)| *stride as u64));
     put_varint(&mut frame, list.len() as u64);
     frame.extend_from_slice(&list);
@@ -157,7 +176,7 @@ fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
 }
 
 /// How many varints an admission usually has, if these chunks are of admissions.
-fn admission_stride(chunks: &[(u64, ShardChunk)]) -> Option<usize> {
+fn admission_stride(chunks: &[&(u64, ShardChunk)]) -> Option<usize> {
     let admissions = chunks.iter().map(|(_, chunk)| chunk).filter(|chunk| chunk.shard == Shard::ADMISSIONS);
     let longest = admissions.max_by_key(|chunk| chunk.bytes.len())?;
     let (numbers, count) = (delta::numbers(longest.parts().entries).ok()?.len(), longest.entries().count());
@@ -165,8 +184,8 @@ fn admission_stride(chunks: &[(u64, ShardChunk)]) -> Option<usize> {
 }
 
 /// Whether the frame decodes to these chunks, each with its row.
-fn holds(frame: &[u8], chunks: &[(u64, ShardChunk)]) -> bool {
-    let mut expected = chunks.iter().map(|(row, chunk)| (*row, chunk.parts()));
+fn holds(frame: &[u8], chunks: &[(u64, ChunkParts)]) -> bool {
+    let mut expected = chunks.iter().copied();
     let matches = |row, chunk| (expected.next() == Some((row, chunk))).then_some(());
     for_each_chunk(&mut frame.into(), matches).is_ok() && expected.next().is_none()
 }
@@ -234,7 +253,7 @@ mod tests {
             Record::build_with_totals(header, b"changes", &mut chunks, |_, _, _| (index > 3).then_some(index))
         };
         let (rows, mut out) = ((1..9).map(row).collect::<Vec<_>>(), PackOutput::default());
-        let block = Block::write(&rows, &mut out);
+        let (block, _) = Block::write(&rows, &mut out);
         let fragments = [block.headers].into_iter().chain(block.frames.all());
         let fragments: Vec<_> = fragments.map(|fragment| fragment.open(0, &out.bytes).unwrap()).collect();
         assert_eq!(block.rows(Stream::default(), &fragments[0], fragments[1..].to_vec()), Some(rows));

@@ -1,10 +1,10 @@
 //! Turns rows into the bytes of a pack, a block at a time.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use sennit_wire::{Index, Record, Shard, Wire};
 
 use super::parity::ParityWriter;
@@ -33,7 +33,7 @@ pub struct PackWriter {
     held_size: ListedSize<u32>,
     table: PackTable,
     parity: ParityWriter,
-    shards: BTreeMap<Shard, PackedShard>,
+    shards: FxHashMap<Shard, PackedShard>,
     rows: Vec<Record>,
     rows_bytes: usize,
 }
@@ -56,7 +56,7 @@ impl PackWriter {
             held_size: ListedSize::default(),
             table: PackTable::default(),
             parity: ParityWriter::default(),
-            shards: BTreeMap::new(),
+            shards: FxHashMap::default(),
             rows: Vec::new(),
             rows_bytes: 0,
         }
@@ -70,7 +70,7 @@ impl PackWriter {
     /// Adds a row, of whose records `held` are to be listed. It must follow the last, unless an extent has just ended.
     pub fn add(&mut self, row: Record, held: RangeInclusive<Index>) {
         let is_full =
-            self.rows_bytes + row.bytes().len() > self.block_bytes || self.rows.len() == MAX_BLOCK_ROWS;
+            self.rows_bytes + row.plain_bytes() > self.block_bytes || self.rows.len() == MAX_BLOCK_ROWS;
         if is_full {
             self.end_block();
         }
@@ -87,7 +87,7 @@ impl PackWriter {
         let (from, beyond) = (size_from(&row, *held.start()), size_from(&row, held.end() + 1));
         self.held_size.bytes += from.bytes.saturating_sub(beyond.bytes);
         self.held_size.counted += from.counted - beyond.counted;
-        self.rows_bytes += row.bytes().len();
+        self.rows_bytes += row.plain_bytes();
         self.rows.push(row);
     }
 
@@ -100,12 +100,12 @@ impl PackWriter {
         if rows.is_empty() {
             return;
         }
-        let block = Block::write(&rows, &mut self.out);
+        let (block, shards) = Block::write(&rows, &mut self.out);
         debug_assert!(self.reads_back(&block, &rows), "a block must give back the rows that it was made from");
-        for chunk in rows.iter().flat_map(Record::chunks) {
-            let packed = self.shards.entry(chunk.shard).or_default();
-            (packed.shard, packed.newest) = (chunk.shard, packed.newest.max(chunk.newest));
-            packed.bytes += chunk.bytes.len() as u32;
+        for PackedShard { shard, newest, bytes, .. } in shards {
+            let packed = self.shards.entry(shard).or_default();
+            (packed.shard, packed.newest) = (shard, packed.newest.max(newest));
+            packed.bytes += bytes;
             packed.blocks |= 1 << self.table.blocks.len();
         }
         self.add_to_parity(block.headers.offset);
@@ -124,6 +124,7 @@ impl PackWriter {
             block.rows(rows[0].header().stream, &open(block.headers)?, frames)
         };
         let is_same = |(one, other): (&Record, &Record)| {
+            let other = other.expanded();
             (one.header(), one.changes()) == (other.header(), other.changes())
                 && one.chunks().map(|chunk| chunk.parts()).eq(other.chunks().map(|chunk| chunk.parts()))
         };
@@ -133,7 +134,8 @@ impl PackWriter {
     pub fn end_extent(&mut self) {
         self.end_block();
         let Some((last, held)) = self.held.take() else { return };
-        let shards: Vec<_> = mem::take(&mut self.shards).into_values().collect();
+        let mut shards: Vec<_> = mem::take(&mut self.shards).into_values().collect();
+        shards.sort_unstable_by_key(|it| it.shard);
         let pages_at = self.out.end();
         for page in shards.chunks(SHARDS_IN_A_PAGE) {
             self.table.shard_pages.0.push((page[0].shard, self.out.put(&page.to_vec().to_bytes())));
@@ -188,7 +190,7 @@ fn size_from(row: &Record, index: Index) -> ListedSize<u32> {
         return ListedSize::default();
     }
     let rest = row.entries_from(index);
-    ListedSize { bytes: rest.bytes().len() as u32, counted: CountedBytes::of(&rest) }
+    ListedSize { bytes: rest.plain_bytes() as u32, counted: CountedBytes::of(&rest) }
 }
 
 fn pointer(directory: Section) -> Vec<u8> {
