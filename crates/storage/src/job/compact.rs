@@ -11,7 +11,7 @@ use std::{io, mem};
 use bytes::Bytes;
 use sennit_wire::{Index, Record, rebundle, split_at_closing};
 
-use crate::disk::{is_full, read_or_zero};
+use crate::disk::is_full;
 use crate::format::names::SegmentId;
 use crate::format::pack::{PackDirectory, PackWriter};
 use crate::span::{ReadFault, Span};
@@ -23,6 +23,12 @@ const MAX_BLOCK_BYTES: u64 = 256 << 10;
 
 /// How much a step reads, which bounds the time that appends can wait behind it at the disk. See journal/124.
 const MAX_STEP_BYTES: u64 = 128 << 10;
+
+/// A compressed record counts for at least this fraction of its plain size, which bounds a step's time and memory.
+const MAX_STEP_EXPANSION: u64 = 4;
+
+/// A pack is synced in parts of about this size, as an index is, or its last sync would hold up the log's for all of them.
+const MAX_PART_BYTES: u64 = 256 << 10;
 
 /// A quiet stream's records are bundled this many at a time. Each time can add two short rows to the pack.
 const MAX_WAITING_RECORDS: usize = 8192;
@@ -45,6 +51,10 @@ pub struct CompactionLimits {
 impl CompactionLimits {
     fn step_bytes(&self) -> u64 {
         MAX_STEP_BYTES.min(self.segment_bytes / 4)
+    }
+
+    fn part_bytes(&self) -> u64 {
+        MAX_PART_BYTES.min(self.segment_bytes / 8)
     }
 }
 
@@ -93,8 +103,9 @@ impl Compaction {
             let room = step_bytes - step.read_bytes;
             if let Some((id, range)) = self.unread.last_mut() {
                 let length = room.min(range.end - range.start);
-                // An error will come again when the records are read.
-                let _ = read_or_zero(disk, &id.file_name(), range.start, scratch.aligned(length as usize));
+                // Reading the last byte waits for the disk, and copies nothing else. An error will come again with the records.
+                disk.prefetch(&id.file_name(), range.start, length);
+                let _ = disk.read_at(&id.file_name(), (range.start + length).saturating_sub(1), &mut [0]);
                 (range.start, step.read_bytes) = (range.start + length, step.read_bytes + length);
                 self.unread.pop_if(|(_, range)| range.is_empty());
             } else if let Some(span) = self.spans.front_mut() {
@@ -135,8 +146,7 @@ impl Compaction {
             write(&part).and_then(|()| disk.sync(&name))
         };
         if !self.spans.is_empty() {
-            // Each step syncs its own part, or the last sync would hold up the log's for all of them.
-            if self.output.writer.ready_bytes() >= self.output.limits.step_bytes() / 2 {
+            if self.output.writer.ready_bytes() >= self.output.limits.part_bytes() {
                 append(self.output.writer.take_output())?;
             }
             return Ok(CompactionProgress::Unfinished(self));
@@ -233,16 +243,18 @@ impl CompactionWriter {
         disk: &dyn Disk,
         scratch: &mut Scratch,
     ) -> Result<u64, ReadFault> {
-        let mut bytes = 0;
-        for record in span.read_front(disk, scratch, max_bytes, MIN_RECORD_BYTES)? {
+        let likely_bytes = span.likely_plain_bytes(max_bytes as u32) as u64 / MAX_STEP_EXPANSION;
+        let (stored_bytes, mut bytes) = ((max_bytes * max_bytes).div_ceil(max_bytes.max(likely_bytes)), 0);
+        for record in span.read_front(disk, scratch, stored_bytes, MIN_RECORD_BYTES)? {
             let held = span.first.max(record.first_index())..=span.last.min(record.index());
             // Its checksums are about to be dropped, and would be computed afresh over whatever is there.
             let is_sound = record.chunks().all(|chunk| chunk.is_intact())
-                && record.chunks().is_sorted_by(|chunk, next| chunk.shard < next.shard);
+                && record.shards().is_sorted_by(|shard, next| shard < next);
             if !is_sound {
                 return Err(ReadFault::Records(span.extent.stream, held.into_inner(), span.id));
             }
-            bytes += MIN_RECORD_BYTES.max(record.plain_bytes() as u64);
+            let expansion_bytes = record.plain_bytes() as u64 / MAX_STEP_EXPANSION;
+            bytes += MIN_RECORD_BYTES.max(record.bytes().len() as u64).max(expansion_bytes);
             span.first = held.end() + 1;
             self.unpacked_bytes += record.bytes().len() as u64;
             // The rules may walk its entries several times, and each walk would expand them.
@@ -251,7 +263,7 @@ impl CompactionWriter {
             self.has_swept |= swept.is_some();
             let record = swept.unwrap_or(record);
             self.add(if self.sweep.purge.version == 0 { record } else { record.without_changes() }, held);
-            // They were read by their stored size.
+            // These may expand more than their extent does as a whole.
             if bytes >= max_bytes {
                 break;
             }
