@@ -85,14 +85,17 @@ impl Summary {
     }
 
     fn by_walk(record: &Record) -> Self {
-        let mut summary = Self::default();
+        let (mut summary, mut buffer) = (Self::default(), Vec::new());
         for chunk in record.chunks() {
-            for (entry, bytes) in chunk.entries_with_sizes() {
+            // The chunk's header counts with its first entry.
+            let mut header_bytes = chunk.bytes.len() - chunk.parts().entries.len();
+            chunk.for_each_encoded(&mut buffer, |entry, encoded| {
+                let bytes = encoded.len() + std::mem::take(&mut header_bytes);
                 summary.has_tombstones |= entry.is_tombstone;
                 if let Some(atomic) = &entry.atomic {
                     summary.elsewhere.add(chunk.shard, &atomic.shards, &entry.data, bytes);
                 }
-            }
+            });
         }
         summary
     }
