@@ -2,16 +2,18 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::io;
+use std::io::{self, Cursor};
 use std::ops::Range;
 
 use sennit_wire::{Wire, checksum};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{CParameter, ParamSwitch, compress_bound};
 
 use crate::format::BLOCK_BYTES;
 
-/// Higher levels gain little on sections this small. See journal/102.
-const ZSTD_LEVEL: i32 = 1;
+/// Every replica compresses every byte. These take a quarter less time than level 1, and JSON is 1 to 5% larger. See journal/940.
+const ZSTD_LEVEL: i32 = -3;
+const ZSTD_MIN_MATCH_BYTES: u32 = 6;
 
 /// A block ends with the record that fills it, and no record is larger than a frame on the wire.
 const MAX_PLAIN_BYTES: usize = 2 * sennit_wire::frame::MAX_FRAME_BYTES;
@@ -24,6 +26,9 @@ thread_local! {
 
 fn compressor() -> io::Result<Compressor<'static>> {
     let mut zstd = Compressor::new(ZSTD_LEVEL)?;
+    zstd.set_parameter(CParameter::MinMatch(ZSTD_MIN_MATCH_BYTES))?;
+    // A negative level would do without Huffman codes, and text would take half as much again.
+    zstd.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
     // A section's own checksum is taken after compression. This one makes a fault before that into damage, which is repaired.
     zstd.include_checksum(true)?;
     Ok(zstd)
@@ -70,12 +75,16 @@ impl PackOutput {
 
     pub fn put(&mut self, plain: &[u8]) -> Section {
         assert!(plain.len() <= MAX_PLAIN_BYTES, "a chunk of {} bytes could not be read back", plain.len());
-        let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain));
-        let stored = compressed.as_deref().ok().filter(|it| it.len() < plain.len()).unwrap_or(plain);
-        let (stored_bytes, plain_bytes) = (stored.len() as u32, plain.len() as u32);
-        let fragment = Section { offset: self.end(), stored_bytes, plain_bytes, sum: checksum(stored) };
-        self.bytes.extend_from_slice(stored);
-        fragment
+        let (offset, start) = (self.end(), self.bytes.len());
+        self.bytes.reserve(compress_bound(plain.len()));
+        let mut output = Cursor::new(&mut self.bytes);
+        output.set_position(start as u64);
+        let compressed_bytes = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress_to_buffer(plain, &mut output));
+        if !compressed_bytes.is_ok_and(|bytes| bytes < plain.len()) {
+            self.bytes.truncate(start);
+            self.bytes.extend_from_slice(plain);
+        }
+        Section { plain_bytes: plain.len() as u32, ..self.section_from(offset) }
     }
 }
 

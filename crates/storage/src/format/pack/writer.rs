@@ -170,7 +170,8 @@ impl PackWriter {
 
     /// The bytes that are ready to be written, and their offset.
     pub fn take_output(&mut self) -> (u64, Vec<u8>) {
-        let (offset, bytes) = (self.out.offset, mem::take(&mut self.out.bytes));
+        let next = Vec::with_capacity(self.out.bytes.capacity());
+        let (offset, bytes) = (self.out.offset, mem::replace(&mut self.out.bytes, next));
         self.out.offset += bytes.len() as u64;
         (offset, bytes)
     }
