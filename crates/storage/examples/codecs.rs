@@ -14,7 +14,10 @@ fn main() {
     while at + 16 < file.len() && total < 30 << 20 {
         let word = |at: usize| u32::from_le_bytes(file[at..at + 4].try_into().unwrap()) as usize;
         let (kind, len) = (word(at) & 0xff, word(at + 4));
-        if kind == 0 || 4096 - at % 4096 < 16 && kind > 4 { at = (at + 1).next_multiple_of(4096); continue; }
+        if kind == 0 || 4096 - at % 4096 < 16 && kind > 4 {
+            at = (at + 1).next_multiple_of(4096);
+            continue;
+        }
         if kind <= 2 && at > file.len() / 3 {
             let record = Record::parse(file.slice(at + 16..at + 16 + len)).unwrap();
             let mut b = ChunksBuilder::compressing();
@@ -32,7 +35,8 @@ fn main() {
                 }
             }
             let record = Record::build(record.header().clone(), &[], &mut b);
-            total += record.plain_bytes(); nrec += 1;
+            total += record.plain_bytes();
+            nrec += 1;
             streams.entry(record.header().stream).or_default().push(record);
         }
         at += 16 + len;
@@ -52,10 +56,15 @@ fn main() {
                 if bytes > block || record == records.last().unwrap() {
                     let (mut f, mut n) = (Vec::new(), 0);
                     for (s, plain) in std::mem::take(&mut by).into_values() {
-                        if n > 0 && n + plain > frame { out.push(std::mem::take(&mut f)); n = 0; }
-                        f.extend(s); n += plain;
+                        if n > 0 && n + plain > frame {
+                            out.push(std::mem::take(&mut f));
+                            n = 0;
+                        }
+                        f.extend(s);
+                        n += plain;
                     }
-                    out.push(f); bytes = 0;
+                    out.push(f);
+                    bytes = 0;
                 }
             }
         }
@@ -66,13 +75,48 @@ fn main() {
     for (expand, frame) in [(true, 16), (true, 32), (false, 16)] {
         let fs = std::rc::Rc::new(frames(expand, 256 << 10, frame << 10));
         println!("expanded {expand}: {:.1} B", fs.iter().map(Vec::len).sum::<usize>() as f64 / entries);
-        for (level, huff, mm, h) in [(1, true, 0, 0), (1, true, 7, 11), (-2, true, 7, 11), (-3, true, 7, 11), (-3, true, 6, 11), (-3, true, 7, 9), (-3, true, 6, 0), (-3, true, 7, 0), (-2, true, 6, 0), (-4, true, 7, 11), (-5, true, 7, 11), (-5, true, 5, 11), (-3, false, 7, 11), (-5, false, 7, 11)] {
-            if (expand, frame) != (true, 16) && !(level == 1 && mm == 0 || level == -3 && mm == 7 && h == 11) { continue }
+        for (level, huff, mm, h) in [
+            (1, true, 0, 0),
+            (1, true, 7, 11),
+            (-2, true, 7, 11),
+            (-3, true, 7, 11),
+            (-3, true, 6, 11),
+            (-3, true, 7, 9),
+            (-3, true, 6, 0),
+            (-3, true, 7, 0),
+            (-2, true, 6, 0),
+            (-4, true, 7, 11),
+            (-5, true, 7, 11),
+            (-5, true, 5, 11),
+            (-3, false, 7, 11),
+            (-5, false, 7, 11),
+        ] {
+            if (expand, frame) != (true, 16) && !(level == 1 && mm == 0 || level == -3 && mm == 7 && h == 11)
+            {
+                continue;
+            }
             let mut z = zstd::bulk::Compressor::new(level).unwrap();
             use zstd::zstd_safe::ParamSwitch::*;
-            for p in [P::LiteralCompressionMode(if huff { Enable } else { Disable }), P::MinMatch(mm), P::HashLog(h)] { z.set_parameter(p).unwrap() }
+            for p in [
+                P::LiteralCompressionMode(if huff { Enable } else { Disable }),
+                P::MinMatch(mm),
+                P::HashLog(h),
+            ] {
+                z.set_parameter(p).unwrap()
+            }
             let packed: Vec<_> = fs.iter().map(|f| z.compress(f).unwrap()).collect();
-            trials.push((format!("{} {frame}K {level} {} mm{mm} h{h}", if expand { "plain" } else { "lz4" }, if huff { "huff" } else { "raw" }), fs.clone(), z, packed, 0.0, 0.0));
+            trials.push((
+                format!(
+                    "{} {frame}K {level} {} mm{mm} h{h}",
+                    if expand { "plain" } else { "lz4" },
+                    if huff { "huff" } else { "raw" }
+                ),
+                fs.clone(),
+                z,
+                packed,
+                0.0,
+                0.0,
+            ));
         }
     }
     let mut u = zstd::bulk::Decompressor::new().unwrap();
@@ -88,7 +132,10 @@ fn main() {
         }
     }
     for (name, _, _, packed, c, d) in trials {
-        println!("{name}: {:.1} B, {c:.0}, back {d:.0}", packed.iter().map(Vec::len).sum::<usize>() as f64 / entries);
+        println!(
+            "{name}: {:.1} B, {c:.0}, back {d:.0}",
+            packed.iter().map(Vec::len).sum::<usize>() as f64 / entries
+        );
     }
 }
 

@@ -28,15 +28,17 @@ fn bytes_of(disk: &FileDisk, suffix: &str) -> f64 {
 fn main() -> Result<(), Box<dyn Error>> {
     let folder = std::env::args().nth(1).ok_or("give a folder")?;
     let folder = Path::new(&folder);
-    let (_, identity) = <(u32, Identity)>::from_bytes(Bytes::from(fs::read(folder.join("identity"))?).slice(8..))?;
+    let (_, identity) =
+        <(u32, Identity)>::from_bytes(Bytes::from(fs::read(folder.join("identity"))?).slice(8..))?;
     let (disk, mut scratch) = (FileDisk::open(folder)?, Scratch::default());
     let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     let (mut store, _) = Store::open(&disk, identity, Options::default(), 1, now)?;
-    let streams = Vec::from_iter(
-        (0..3).flat_map(|origin| identity.layout.data_lanes().map(move |lane| Stream { lane, origin: Origin(origin) })),
-    );
+    let streams = Vec::from_iter((0..3).flat_map(|origin| {
+        identity.layout.data_lanes().map(move |lane| Stream { lane, origin: Origin(origin) })
+    }));
     let entries: u64 = streams.iter().map(|it| store.tip(*it).entries).sum();
-    let (entries, before, mut ns) = (entries as f64, bytes_of(&disk, ".log") + bytes_of(&disk, ".index"), 0.0);
+    let (entries, before, mut ns) =
+        (entries as f64, bytes_of(&disk, ".log") + bytes_of(&disk, ".index"), 0.0);
     for second in 0..90 {
         store.maintain(now + 1000 * second, &EpochVector::default());
         store.pause_compaction(second < 45);
@@ -59,7 +61,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     let after = bytes_of(&disk, ".log") + bytes_of(&disk, ".index") + bytes_of(&disk, ".pack");
-    print!("{:.1}M entries, {:.1} B -> {:.1} B, {:.0} ns;", entries / 1e6, before / entries, after / entries, ns / entries);
+    print!(
+        "{:.1}M entries, {:.1} B -> {:.1} B, {:.0} ns;",
+        entries / 1e6,
+        before / entries,
+        after / entries,
+        ns / entries
+    );
     if std::env::var("NO_READS").is_ok() {
         return Ok(());
     }
@@ -79,7 +87,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let began = cpu_ns();
                 store.find(Query { stream, seek, want, max_bytes: 512 << 10, last_epoch: None });
                 let Some(job) = store.poll_job() else { break };
-                let Some((_, Answer::Page(page))) = store.handle_done(job.run(&disk, &mut scratch))? else { break };
+                let Some((_, Answer::Page(page))) = store.handle_done(job.run(&disk, &mut scratch))? else {
+                    break;
+                };
                 ns += cpu_ns() - began;
                 (from, bytes) = (page.next_after(from), bytes + page.bytes());
             }

@@ -4,7 +4,7 @@
 //! each is encoded again, and the others are copied as they are. See journal/940.
 
 use crate::chunk::DeltaBase;
-use crate::{ChunkParts, Header, Record, ShardChunk, Trailing, put_varint};
+use crate::{ChunkParts, Header, Record, Shard, ShardChunk, Trailing, put_varint};
 
 /// A bundle's entries and places, which are written a shard at a time.
 struct Joiner<P> {
@@ -44,14 +44,15 @@ impl Record {
                 put_varint(&mut joiner.steps, generation.0);
             }
         }
-        let chunks = joined.into_iter().map(|(parts, range)| ChunkParts { entries: &joiner.entries[range], ..parts });
+        let chunks =
+            joined.into_iter().map(|(parts, range)| ChunkParts { entries: &joiner.entries[range], ..parts });
         let absorbed = Trailing(last.index() - first.first_index());
         let header = Header { previous: first.header().previous, absorbed, ..last.header().clone() };
         Self::assemble(header, &joiner.steps, &Vec::from_iter(chunks))
     }
 }
 
-impl<P: FnMut(crate::Shard) -> u64> Joiner<P> {
+impl<P: FnMut(Shard) -> u64> Joiner<P> {
     /// Adds one shard's chunks, each with its record's number. Returns the header of their chunk, unless they have no entries.
     fn add_shard(&mut self, chunks: &[&(usize, ShardChunk)]) -> Option<ChunkParts<'static>> {
         let shard = chunks[0].1.shard;
@@ -63,7 +64,8 @@ impl<P: FnMut(crate::Shard) -> u64> Joiner<P> {
             let ((start, place_of), mut is_first) = (&mut self.records[*number], true);
             chunk.for_each_encoded(&mut self.expanded, |entry, encoded| {
                 if first_ms.is_none() {
-                    (first_ms, last) = (Some(entry.time_ms), DeltaBase::at_start(newest, entry.time_ms, false));
+                    (first_ms, last) =
+                        (Some(entry.time_ms), DeltaBase::at_start(newest, entry.time_ms, false));
                 }
                 if is_first {
                     let (atomic, out) = (entry.atomic.as_deref(), &mut self.entries);

@@ -51,14 +51,16 @@ impl Block {
     pub fn write(rows: &[Record], out: &mut PackOutput) -> (Self, Vec<PackedShard>) {
         let headers: Vec<_> = rows.iter().map(|row| (row.header().to_bytes(), row.changes())).collect();
         let headers = out.put(&headers.to_bytes());
-        let chunks =
-            rows.iter().zip(0..).flat_map(|(row, number)| row.chunks().map(move |chunk| (number, chunk)));
-        let chunks: Vec<_> = chunks.collect();
+        let mut chunks = Vec::with_capacity(rows.iter().map(|row| row.outline().len()).sum());
+        for (row, number) in rows.iter().zip(0..) {
+            chunks.extend(row.chunks().map(|chunk| (number, chunk)));
+        }
         let mut sorted = Vec::from_iter(&chunks);
         sorted.sort_by_key(|(_, chunk)| chunk.shard);
 
         let (mut frames, mut shards, mut start, mut end, mut frame_bytes) = (Vec::new(), Vec::new(), 0, 0, 0);
-        let mut put = |chunks: &[&(u64, ShardChunk)]| frames.push((chunks[0].1.shard, put_frame(chunks, out)));
+        let mut put =
+            |chunks: &[&(u64, ShardChunk)]| frames.push((chunks[0].1.shard, put_frame(chunks, out)));
         for of_shard in sorted.chunk_by(|left, right| left.1.shard == right.1.shard) {
             let mut packed = PackedShard { shard: of_shard[0].1.shard, ..PackedShard::default() };
             for (_, chunk) in of_shard {
@@ -129,7 +131,8 @@ fn put_frame(chunks: &[&(u64, ShardChunk)], out: &mut PackOutput) -> Section {
         (chunk.is_compressed() && chunk.expand_into(&mut expanded).is_ok()).then_some(start..expanded.len())
     }));
     let plain = Vec::from_iter(chunks.iter().zip(places).map(|((row, chunk), place)| {
-        (*row, ChunkParts { entries: place.map_or(chunk.parts().entries, |it| &expanded[it]), ..chunk.parts() })
+        let entries = place.map_or(chunk.parts().entries, |it| &expanded[it]);
+        (*row, ChunkParts { entries, ..chunk.parts() })
     }));
     let frame = encode_frame(&plain, admission_stride(chunks));
     // Every replica runs this code, and then deletes the originals.
@@ -163,8 +166,7 @@ fn encode_frame(chunks: &[(u64, ChunkParts)], stride: Option<usize>) -> Vec<u8> 
     let entries = || chunks.iter().map(|(_, chunk)| chunk.entries);
     let filter = |stride| Some((stride, delta::apply(&entries().collect::<Vec<_>>().concat(), stride)?));
     let filtered = stride.and_then(filter);
-    let mut frame =
-        Vec::with_capacity(16 + list.len() + entries().map(<[u8]>::len).sum::<usize>());
+    let mut frame = Vec::with_capacity(16 + list.len() + entries().map(<[u8]>::len).sum::<usize>());
     put_varint(&mut frame, filtered.as_ref().map_or(0, |(stride, _)| *stride as u64));
     put_varint(&mut frame, list.len() as u64);
     frame.extend_from_slice(&list);
@@ -241,6 +243,42 @@ mod tests {
     use sennit_wire::{ChunksBuilder, Epoch, Lane, Origin};
 
     use super::*;
+
+    fn written(rows: &[Record]) -> (Block, Vec<(Shard, u32)>, Vec<u8>) {
+        let mut out = PackOutput::default();
+        let (block, shards) = Block::write(rows, &mut out);
+        (block, shards.iter().map(|it| (it.shard, it.bytes)).collect(), out.bytes)
+    }
+
+    fn text_row(index: Index, mut chunks: ChunksBuilder) -> Record {
+        let mut header = Header::default();
+        header.stream_state.position.index = index;
+        for shard in 0..5 {
+            let stamp = Stamp::new(Epoch(index), shard + 1, Lane(1), Origin(2));
+            chunks.add(Shard(shard), stamp, None, format!("{index} sold, ").repeat(1 + 90 * shard as usize).into());
+        }
+        Record::build(header, b"changes", &mut chunks)
+    }
+
+    #[test]
+    fn compressed_rows_make_the_same_block_as_plain_ones() {
+        let compressed = Vec::from_iter((1..9).map(|index| text_row(index, ChunksBuilder::compressing())));
+        assert!(compressed.iter().all(|row| row.plain_bytes() > 2 * row.bytes().len()));
+        assert!(written(&compressed) == written(&Vec::from_iter(compressed.iter().map(Record::expanded))));
+    }
+
+    #[test]
+    fn a_chunk_that_does_not_expand_is_kept_as_it_is() {
+        let sound = text_row(1, ChunksBuilder::compressing());
+        let mut chunks = Vec::from_iter(sound.chunks().map(|chunk| chunk.parts()));
+        chunks[1].entries = &chunks[1].entries[..chunks[1].entries.len() - 1];
+        let row = Record::assemble(sound.header().clone(), b"", &chunks);
+        let (block, _, bytes) = written(std::slice::from_ref(&row));
+        let open = |section: Section| section.open(0, &bytes).unwrap();
+        let frames = block.frames.all().into_iter().map(open).collect();
+        assert!(row.expanded().chunks().any(|chunk| chunk.is_compressed()));
+        assert_eq!(block.rows(Stream::default(), &open(block.headers), frames), Some(vec![row.expanded()]));
+    }
 
     #[test]
     fn forged_chunks_never_cause_a_panic() {

@@ -122,3 +122,22 @@ impl Section {
         T::from_bytes(self.open(offset, bytes)?.into_owned().into()).ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Compaction does not decompress what it writes, so a fault in the compressor must show when that is read.
+    #[test]
+    fn a_section_that_was_damaged_before_its_checksum_was_taken_never_gives_wrong_bytes() {
+        let (mut random, mut out) = (fastrand::Rng::with_seed(1), PackOutput::default());
+        let plain = String::from_iter((0..50).map(|_| format!("{{\"order\":{}}}", random.u32(..)))).into_bytes();
+        let section = out.put(&plain);
+        assert!(out.bytes.len() < plain.len() && section.open(0, &out.bytes).unwrap() == plain);
+        for bit in 0..8 * out.bytes.len() {
+            let mut stored = out.bytes.clone();
+            stored[bit / 8] ^= 1 << (bit % 8);
+            assert!(Section { sum: checksum(&stored), ..section }.open(0, &stored).is_none_or(|it| it == plain));
+        }
+    }
+}

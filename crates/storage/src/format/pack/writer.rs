@@ -101,7 +101,10 @@ impl PackWriter {
             return;
         }
         let (block, shards) = Block::write(&rows, &mut self.out);
-        debug_assert!(self.reads_back(&block, &rows), "a block must give back the rows that it was made from");
+        debug_assert!(
+            self.reads_back(&block, &rows),
+            "a block must give back the rows that it was made from"
+        );
         for PackedShard { shard, newest, bytes, .. } in shards {
             let packed = self.shards.entry(shard).or_default();
             (packed.shard, packed.newest) = (shard, packed.newest.max(newest));
@@ -117,6 +120,7 @@ impl PackWriter {
         self.parity.add(offset, &self.out.bytes[(offset - self.out.offset) as usize..]);
     }
 
+    /// It would add a third to the cost of compaction, so only debug builds check it.
     fn reads_back(&self, block: &Block, rows: &[Record]) -> bool {
         let open = |fragment: Section| fragment.open(self.out.offset, &self.out.bytes);
         let read = || {
