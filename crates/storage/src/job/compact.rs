@@ -21,14 +21,14 @@ use crate::{Disk, Scratch};
 /// A page for a reader is 512 KiB at most, and should hold whole blocks.
 const MAX_BLOCK_BYTES: u64 = 256 << 10;
 
-/// How much a step reads, which bounds the time that appends can wait behind it at the disk. See journal/124.
+/// How much a step reads, which bounds the time that appends can wait behind it at the disk.
 const MAX_STEP_BYTES: u64 = 128 << 10;
 
 /// A compressed record counts for at least this fraction of its plain size, which bounds a step's time and memory.
 const MAX_STEP_EXPANSION: u64 = 4;
 
-/// A pack is synced in parts of about this size, as an index is, or its last sync would hold up the log's for all of them.
-const MAX_PART_BYTES: u64 = 256 << 10;
+/// A pack is synced whenever it has gained this much, or its last sync would hold up the log's for all of it.
+const MAX_PART_BYTES: u64 = 128 << 10;
 
 /// A quiet stream's records are bundled this many at a time. Each time can add two short rows to the pack.
 const MAX_WAITING_RECORDS: usize = 8192;

@@ -243,6 +243,27 @@ fn the_log_never_waits_behind_a_whole_index_or_pack() {
 }
 
 #[test]
+fn compaction_reads_each_compressed_record_about_once() {
+    let record = |index| {
+        let (header, mut chunks) = (header(REMOTE, index), ChunksBuilder::compressing());
+        let mut random = fastrand::Rng::with_seed(index);
+        let text = String::from_iter(
+            (0..500).map(|_| format!("{{\"event\":\"order_placed\",\"id\":{}}}", random.u32(..))),
+        );
+        chunks.add(Shard(0), header.stream_state.clock, None, text.into());
+        Record::build(header, b"", &mut chunks)
+    };
+    let records = Vec::from_iter((1..=1000).map(record));
+    let stored_bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
+    let mut rig = Rig::open(MeteredDisk::default(), Options { cache_bytes: 0, ..Options::default() }, 0);
+    rig.add_each(&records, 0);
+    (0..45).for_each(|_| rig.pass(1000));
+    assert!(rig.bytes(".pack") > 1 << 20 && rig.bytes(".log") < 1 << 20);
+    let read_bytes = rig.disk.take_read_bytes();
+    assert!(read_bytes < stored_bytes * 3 / 2, "{read_bytes} of {stored_bytes}");
+}
+
+#[test]
 fn a_power_cut_at_any_step_loses_nothing() {
     let (mut whole, records) = (packed(&noises(1..=20)), noises(1..=80));
     whole.add_each(&records[20..], 0);

@@ -60,18 +60,6 @@ fn pages_stay_compressed_and_are_limited_by_their_plain_size() {
     }
 }
 
-/// A step used to read by the stored size and stop by the plain one, and so read most records many times.
-#[test]
-fn compaction_reads_each_compressed_record_about_once() {
-    let mut rig = filled(compacting());
-    rig.roll();
-    let stored_bytes: usize = (1..=400).map(|index| compressed(index).bytes().len()).sum();
-    rig.disk.take_read_bytes();
-    (0..100).for_each(|_| rig.pass(10_000));
-    assert!(!rig.files(".pack").is_empty());
-    panic!("{} {stored_bytes} {:?}", rig.disk.take_read_bytes(), rig.files(".pack"));
-}
-
 #[test]
 fn a_pack_has_the_entries_of_compressed_chunks() {
     let mut rig = filled(compacting());

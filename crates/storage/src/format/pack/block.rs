@@ -255,7 +255,12 @@ mod tests {
         header.stream_state.position.index = index;
         for shard in 0..5 {
             let stamp = Stamp::new(Epoch(index), shard + 1, Lane(1), Origin(2));
-            chunks.add(Shard(shard), stamp, None, format!("{index} sold, ").repeat(1 + 90 * shard as usize).into());
+            chunks.add(
+                Shard(shard),
+                stamp,
+                None,
+                format!("{index} sold, ").repeat(1 + 90 * shard as usize).into(),
+            );
         }
         Record::build(header, b"changes", &mut chunks)
     }

@@ -131,13 +131,16 @@ mod tests {
     #[test]
     fn a_section_that_was_damaged_before_its_checksum_was_taken_never_gives_wrong_bytes() {
         let (mut random, mut out) = (fastrand::Rng::with_seed(1), PackOutput::default());
-        let plain = String::from_iter((0..50).map(|_| format!("{{\"order\":{}}}", random.u32(..)))).into_bytes();
+        let plain =
+            String::from_iter((0..50).map(|_| format!("{{\"order\":{}}}", random.u32(..)))).into_bytes();
         let section = out.put(&plain);
         assert!(out.bytes.len() < plain.len() && section.open(0, &out.bytes).unwrap() == plain);
         for bit in 0..8 * out.bytes.len() {
             let mut stored = out.bytes.clone();
             stored[bit / 8] ^= 1 << (bit % 8);
-            assert!(Section { sum: checksum(&stored), ..section }.open(0, &stored).is_none_or(|it| it == plain));
+            assert!(
+                Section { sum: checksum(&stored), ..section }.open(0, &stored).is_none_or(|it| it == plain)
+            );
         }
     }
 }
