@@ -10,6 +10,7 @@
 //!
 //! P is the sum of the stripes, and Q that of stripe `i` times 2^i, in GF(256). Where the checksums blame two stripes at
 //! most, those are solved for. Otherwise each column is taken to have one bad byte, whose stripe is the logarithm of Q / P.
+//! If Q is bad in that column too, P alone mends it, in whichever stripe gives a sector its checksum back.
 //!
 //! A bundle in a segment has the same, in [the item after it](crate::format::item::MetaRecord::Parity).
 
@@ -99,14 +100,11 @@ impl Group {
         if !is_whole(data, &self.data) || !is_whole(parity, &self.parity) {
             return;
         }
-        let mut errors = self.parity_of(data);
-        errors.iter_mut().zip(parity).for_each(|(found, stored)| *found ^= stored);
-        let sectors = self.parts(BLOCK_BYTES).zip(errors[2 * width..].chunks(SUM_BYTES as usize));
-        let bad_sectors = sectors.filter(|(_, error)| error.iter().any(|byte| *byte != 0));
-        let suspects = Vec::from_iter(
-            bad_sectors
-                .flat_map(|(sector, _)| (lead + sector.start) / width..(lead + sector.end).div_ceil(width)),
-        );
+        let errors = self.errors_in(data, parity);
+        let stripes_of = |(sector, _): (Range<usize>, _)| {
+            (lead + sector.start) / width..(lead + sector.end).div_ceil(width)
+        };
+        let suspects = Vec::from_iter(self.bad_sectors(&errors, parity).flat_map(stripes_of));
         for column in 0..width {
             let (p, q) = (errors[column], errors[width + column]);
             let mut correct = |stripe: usize, error: u8| {
@@ -125,10 +123,51 @@ impl Group {
                     correct(one, p ^ error);
                     correct(other, error);
                 }
-                _ if p != 0 && q != 0 => correct((logarithm(q) + ORDER - logarithm(p)) % ORDER, p),
+                _ if p != 0 && q != 0 => {
+                    let stripe = (logarithm(q) + ORDER - logarithm(p)) % ORDER;
+                    if suspects.contains(&stripe) {
+                        correct(stripe, p);
+                    }
+                }
                 _ => {}
             }
         }
+        self.mend_without_q(data, parity);
+    }
+
+    fn mend_without_q(&self, data: &mut [u8], parity: &[u8]) {
+        let errors = self.errors_in(data, parity);
+        for (sector, sum) in self.bad_sectors(&errors, parity) {
+            for stripe in self.parts(self.width).filter(|stripe| sector.contains(&stripe.start)) {
+                let mut guess = data[sector.clone()].to_vec();
+                let p = &errors[(self.lead() + stripe.start) % self.width as usize..][..stripe.len()];
+                guess[stripe.start - sector.start..]
+                    .iter_mut()
+                    .zip(p)
+                    .for_each(|(byte, error)| *byte ^= error);
+                if checksum(&guess).to_le_bytes() == sum {
+                    return data[sector].copy_from_slice(&guess);
+                }
+            }
+        }
+    }
+
+    /// How the parity of these bytes differs from what was stored.
+    fn errors_in(&self, data: &[u8], parity: &[u8]) -> Vec<u8> {
+        self.parity_of(data).iter().zip(parity).map(|(found, stored)| found ^ stored).collect()
+    }
+
+    /// Each sector that fails its checksum, and that checksum.
+    fn bad_sectors<'a>(
+        &self,
+        errors: &[u8],
+        parity: &'a [u8],
+    ) -> impl Iterator<Item = (Range<usize>, &'a [u8])> {
+        let (sums_at, size) = (2 * self.width as usize, SUM_BYTES as usize);
+        let sums = self.parts(BLOCK_BYTES).zip(parity[sums_at..].chunks(size));
+        sums.zip(errors[sums_at..].chunks(size))
+            .filter(|(_, error)| error.iter().any(|byte| *byte != 0))
+            .map(|it| it.0)
     }
 }
 
@@ -241,6 +280,22 @@ mod tests {
                 random.fill(&mut data[sector]);
             }
         });
+    }
+
+    #[test]
+    fn a_bad_byte_is_mended_among_others_though_q_is_bad_in_its_column() {
+        let bytes = Vec::from_iter((0..200_000_u32).map(|at| (at.wrapping_mul(0x9e37_79b9) >> 24) as u8));
+        let group = Stripes::of(40..200_040).groups_of(40..200_040).next().unwrap();
+        let (width, mut mended) = (group.width as usize, 0);
+        for error in 1..=255 {
+            let (mut data, mut parity) = (bytes.clone(), of(40, &bytes));
+            [9000, 14_000, 19_000].into_iter().for_each(|at| data[at] ^= 0xff);
+            parity[width + (40 + 14_000) % width] ^= error;
+            group.mend(&mut data, &parity);
+            mended += usize::from(data == bytes);
+        }
+        // The other errors point at one of the five other stripes that are suspected.
+        assert_eq!(mended, 250);
     }
 
     #[test]
