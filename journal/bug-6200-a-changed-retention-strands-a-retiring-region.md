@@ -8,7 +8,7 @@
 
 **Fix.** The comparison uses no time (BUG-6201), and takes a stopped region's error for its end.
 
-A second test stranded a region in the same way, by a survivor's trim after the stop. So topics and trims now refuse only before the stop.
+A second test stranded a region in the same way, by a survivor's trim after the stop. So topics and trims now refuse only before the stop, unless another region is leaving or has left.
 
 **Cost.** If a run with `--accept-loss` stopped the region and was cut short, a later one without it no longer compares those.
 

@@ -77,13 +77,16 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
         let reports = join_all(leaving.cluster().origins().map(&ask)).await;
         let reports = reports.into_iter().collect::<Result<Vec<_>, RetireError>>()?;
         let mut step = retirement.decide(began.elapsed(), &reports)?;
-        // A stopped region takes no trims, so this must refuse before the stop or not at all.
-        if matches!(
-            (&step, loss),
-            (Step::StopAppends, Loss::Refuse)
-                | (Step::Retire { outcome: Retired::Drained, .. }, Loss::Accept)
-        ) {
-            let survey = Survey::new(leaving.cluster(), region, &reports);
+        let survey = Survey::new(leaving.cluster(), region, &reports);
+        let compares = match step {
+            Step::StopAppends => loss == Loss::Refuse,
+            // A stopped region takes no trims, so the survivors' later ones must not strand it. But its heir may be leaving too.
+            Step::Retire { outcome: Retired::Drained, .. } => {
+                loss == Loss::Accept || survey.staying().count() + 1 < reports.len()
+            }
+            _ => false,
+        };
+        if compares {
             let mut doubt = None;
             for heir in survey.heirs() {
                 doubt = compare(leaving, heir, timeout).await.err();
