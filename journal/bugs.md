@@ -656,38 +656,38 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5204](bug-5204-a-guard-misses-a-tag-that-is-not-a-key.md) | critical | fixed | A guard misses a tag that is not a key |
 | [5205](bug-5205-an-untagged-entry-is-invisible-to-guards.md) | critical | fixed | An untagged entry is invisible to guards |
 | [5206](bug-5206-a-guarded-append-precedes-what-its-bookmark-read.md) | critical | fixed | A guarded append precedes what its bookmark read |
-| [5207](bug-5207-unlike-declarations-sell-a-seat-twice.md) | critical | **open** | Unlike declarations sell a seat twice |
+| [5207](bug-5207-unlike-declarations-sell-a-seat-twice.md) | critical | fixed | Unlike declarations sell a seat twice |
 | [5208](bug-5208-a-per-key-group-reorders-a-keys-transfers.md) | critical | fixed | A per-key group reordered a key's transfers |
 | [5209](bug-5209-one-keys-bookmark-makes-another-reader-skip.md) | critical | fixed | One key's bookmark makes another reader skip |
 | [5210](bug-5210-a-start-at-a-time-gives-earlier-entries.md) | critical | fixed | A start at a time gives earlier entries |
 | [5211](bug-5211-a-reader-from-oldest-skips-after-it-has-caught-up.md) | critical | fixed | A reader from oldest skips after it has caught up |
 | [5212](bug-5212-an-added-region-gives-effects-without-causes.md) | critical | fixed | An added region gave effects without their causes |
-| [5213](bug-5213-an-exclusion-leaves-half-an-atomic-entry.md) | critical | **open** | An exclusion leaves half an atomic entry |
+| [5213](bug-5213-an-exclusion-leaves-half-an-atomic-entry.md) | critical | fixed | An exclusion leaves half an atomic entry |
 | [5214](bug-5214-a-copied-entry-loses-its-named-keys.md) | critical | fixed | A copied entry loses its named keys |
 | [5215](bug-5215-a-reused-key-acknowledges-another-transfer.md) | critical | fixed | A reused key acknowledges another transfer |
 | [5216](bug-5216-an-emptied-bookmark-file-replays-everything.md) | critical | fixed | An emptied bookmark file replays everything |
-| [5217](bug-5217-a-read-by-key-lacks-an-entry-with-that-key.md) | critical | **open** | A read by key lacks an entry with that key |
+| [5217](bug-5217-a-read-by-key-lacks-an-entry-with-that-key.md) | critical | fixed | A read by key lacks an entry with that key |
 | [5218](bug-5218-an-expired-group-begins-again.md) | critical | fixed | An expired group began again in silence |
 | [5219](bug-5219-a-stalled-http-read-goes-past-its-end.md) | critical | fixed | A stalled HTTP read goes past its end |
-| [5220](bug-5220-a-quota-lands-a-paused-clients-append-late.md) | critical | **open** | A quota lands a paused client's append late |
+| [5220](bug-5220-a-quota-lands-a-paused-clients-append-late.md) | critical | fixed | A quota lands a paused client's append late |
 | [5301](bug-5301-offset-0-skips-a-recreated-topic.md) | critical | fixed | Offset 0 skips a recreated topic |
 | [5302](bug-5302-a-recreated-topic-reuses-offsets-after-an-overrule.md) | critical | fixed | A recreated topic reuses offsets after an overrule |
 | [5303](bug-5303-a-moved-kafka-group-skips-kept-records.md) | critical | fixed | A moved Kafka group skips kept records |
 | [5304](bug-5304-a-recreated-topic-makes-a-group-skip.md) | critical | fixed | A recreated topic makes a group skip |
 | [5305](bug-5305-a-move-to-a-lower-numbering-corrupts-state-stores.md) | critical | fixed | A move to a lower numbering corrupts state stores |
 | [5306](bug-5306-sarama-skips-from-another-regions-offset.md) | critical | **open** | Sarama skips from another region's offset |
-| [5307](bug-5307-a-moved-streams-table-lacks-rows.md) | critical | **open** | A moved Streams table lacks rows |
+| [5307](bug-5307-a-moved-streams-table-lacks-rows.md) | critical | fixed | A moved Streams table lacks rows |
 | [5308](bug-5308-a-moved-merged-group-repeats-a-record.md) | critical | fixed | A moved merged group repeats a record |
 | [5309](bug-5309-the-seek-by-time-skips-after-a-move.md) | critical | fixed | The seek by time skips after a move |
-| [5310](bug-5310-an-added-region-chooses-other-primary-copies.md) | critical | **open** | An added region chooses other primary copies |
+| [5310](bug-5310-an-added-region-chooses-other-primary-copies.md) | critical | fixed | An added region chooses other primary copies |
 | [5311](bug-5311-a-stored-batch-is-refused-on-its-retry.md) | critical | fixed | A stored batch is refused on its retry |
 | [5312](bug-5312-a-broker-goes-by-stale-state.md) | critical | fixed | A broker goes by stale state |
 | [5313](bug-5313-a-producers-token-changes-groups-commits.md) | high | fixed | A producer's token changes groups' commits |
-| [5314](bug-5314-late-and-dead-members-disturb-kafkas-groups.md) | high | **open** | Late and dead members disturb Kafka's groups |
+| [5314](bug-5314-late-and-dead-members-disturb-kafkas-groups.md) | high | fixed | Late and dead members disturb Kafka's groups |
 | [5401](bug-5401-a-split-that-reaches-its-share-collapses-the-cluster.md) | high | fixed | A split that reaches its share collapses the cluster |
 | [5402](bug-5402-a-compacted-backlog-fills-the-other-region.md) | high | fixed | A compacted backlog fills the other region |
 | [5403](bug-5403-redials-keep-a-healed-link-full.md) | high | fixed | Redials keep a healed link full |
-| [5404](bug-5404-a-throttled-disk-is-given-lanes-again-and-again.md) | high | **open** | A throttled disk is given lanes again and again |
+| [5404](bug-5404-a-throttled-disk-is-given-lanes-again-and-again.md) | high | fixed | A throttled disk is given lanes again and again |
 | [5405](bug-5405-a-large-region-never-finds-its-relay.md) | high | **open** | A large region never finds its relay |
 | [5406](bug-5406-a-mended-link-is-not-taken-again.md) | medium | **open** | A mended link is not taken again |
 | [5407](bug-5407-the-first-entry-of-a-small-backlog-is-late.md) | medium | **open** | The first entry of a small backlog is late |
@@ -706,7 +706,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5603](bug-5603-a-go-or-java-group-does-nothing-behind-a-balancer.md) | high | **open** | A Go or Java group does nothing behind a balancer |
 | [5604](bug-5604-a-shared-session-outgrows-its-url.md) | high | **open** | A shared session outgrows its URL |
 | [5605](bug-5605-a-go-or-java-client-is-stranded-by-one-node.md) | high | **open** | A Go or Java client is stranded by one node |
-| [5606](bug-5606-an-append-quota-fails-go-and-java-appends.md) | high | **open** | An append quota fails Go and Java appends |
+| [5606](bug-5606-an-append-quota-fails-go-and-java-appends.md) | high | fixed | An append quota fails Go and Java appends |
 | [5607](bug-5607-go-and-java-fail-on-quiet-keys-and-sick-nodes.md) | high | **open** | Go and Java fail on quiet keys and sick nodes |
 | [5608](bug-5608-closing-a-go-or-java-client-misbehaves.md) | high | **open** | Closing a Go or Java client misbehaves |
 | [5701](bug-5701-an-abandoned-region-stops-retention.md) | high | fixed | An abandoned region stops retention |
@@ -721,12 +721,12 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5823](bug-5823-a-distant-reader-hung-at-a-trim.md) | high | fixed | A distant reader hung at a trim |
 | [5840](bug-5840-a-move-after-an-upgrade-skips-an-atomic-entry.md) | critical | fixed | A move after an upgrade skipped an atomic entry |
 | [5860](bug-5860-a-kafka-record-after-a-raise-passes-a-guard.md) | critical | fixed | A Kafka record after a raise passed a guard |
-| [5880](bug-5880-an-upgrade-refuses-a-group-that-moved-long-ago.md) | medium | **open** | An upgrade refuses a group that moved long ago |
+| [5880](bug-5880-an-upgrade-refuses-a-group-that-moved-long-ago.md) | medium | fixed | An upgrade refuses a group that moved long ago |
 | [5900](bug-5900-a-keyed-batch-is-told-not-appended.md) | high | fixed | A keyed batch is told "not appended" of entries that are in the log |
 | [5901](bug-5901-waiting-appends-change-places.md) | high | fixed | One session's waiting appends change places |
 | [5902](bug-5902-two-callers-of-process-on-one-member.md) | high | fixed | Two callers of `process` on one Python member lose and double entries |
 | [5903](bug-5903-a-closed-reader-says-it-has-caught-up.md) | medium | fixed | A closed Python reader says that it has caught up |
-| [5904](bug-5904-a-thawed-process-makes-old-keys.md) | medium | **open** | A thawed process makes keys that are too old |
+| [5904](bug-5904-a-thawed-process-makes-old-keys.md) | medium | fixed | A thawed process makes keys that are too old |
 | [5905](bug-5905-a-signal-handler-deadlocks-a-state-machine.md) | medium | fixed | A signal handler deadlocks a Python state machine |
 | [5906](bug-5906-a-second-process-ignores-its-backlog.md) | medium | fixed | A second `process` ignores its backlog |
 | [5907](bug-5907-a-stale-number-does-not-stop-a-writer.md) | medium | fixed | A stale number does not stop a named writer |
@@ -738,11 +738,26 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5920](bug-5920-a-lost-stamp-skips-new-entries-after-a-restore.md) | critical | fixed | A lost stamp skips new entries after a restore |
 | [5921](bug-5921-a-moved-backup-lacked-its-undo-log.md) | high | fixed | A healthy backup in a new bucket was refused |
 | [5922](bug-5922-a-restore-undid-a-deletion-inside-its-point.md) | critical | fixed | A restore undid another region's deletion inside its point |
-| [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | **open** | A slow bucket stops the backup |
+| [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | fixed | A slow bucket stops the backup |
 | [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | **open** | Atomic appends overrun the reserve |
 | [5931](bug-5931-a-read-from-oldest-has-a-hole-after-a-failover.md) | critical | fixed | A read from oldest has a hole after a failover |
 | [5932](bug-5932-a-debug-check-judged-forged-records.md) | test | fixed | A debug check judged forged records |
 | [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | **open** | An old topic's offset is taken in another region |
+| [6100](bug-6100-an-overrule-lowers-offsets-unnoticed.md) | critical | fixed | Offsets that fall only by an overrule go unnoticed |
+| [6101](bug-6101-a-kafka-groups-generations-begin-again.md) | low | fixed | A Kafka group's generations begin again |
+| [6102](bug-6102-sarama-skips-in-a-recreated-topic.md) | critical | fixed | Sarama skips in a recreated topic |
+| [6103](bug-6103-a-deleted-topics-commit-keeps-a-group-out.md) | medium | fixed | A deleted topic's commit keeps a group out of an earlier region |
+| [6104](bug-6104-a-fetch-that-waits-gives-trimmed-records.md) | high | fixed | A fetch that waits for its quota gives trimmed records |
+| [6120](bug-6120-a-follower-from-oldest-skips-after-it-has-caught-up.md) | critical | fixed | A follower from oldest skips after it has caught up |
+| [6121](bug-6121-a-slow-clock-hides-new-entries-from-a-read.md) | critical | fixed | A slow clock hides new entries from a read from a time |
+| [6122](bug-6122-a-reused-numbered-key-appends-part-of-a-batch.md) | medium | fixed | A reused numbered key appends part of a batch |
+| [6123](bug-6123-a-suspended-node-serves-trimmed-entries.md) | high | fixed | A suspended node serves trimmed entries |
+| [6200](bug-6200-a-changed-retention-strands-a-retiring-region.md) | high | fixed | A changed retention strands a retiring region |
+| [6201](bug-6201-a-retirement-overlooks-what-a-changed-retention-keeps.md) | critical | fixed | A retirement overlooks what a changed retention keeps |
+| [6202](bug-6202-a-client-keeps-the-routes-of-a-forgotten-growth.md) | high | fixed | A client keeps the routes of a forgotten growth |
+| [6204](bug-6204-a-retirement-overlooks-trims.md) | critical | fixed | A retirement overlooks trims |
+| [6205](bug-6205-put-back-entries-escape-an-erasure.md) | critical | fixed | Entries that Python put back escape an erasure |
+| [6206](bug-6206-a-retirement-is-refused-for-entries-that-do-not-exist.md) | low | **open** | A retirement is refused for entries that do not exist |
 
 <!-- end -->
 

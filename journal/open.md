@@ -205,15 +205,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [4800](bug-4800-a-wiped-node-keeps-filling-its-small-disk.md) | low | A wiped node keeps filling its small disk |
 | [4810](bug-4810-a-slow-bucket-lets-a-catch-up-fill-the-disks.md) | medium | A slow bucket lets a catch-up fill the disks |
 | [4840](bug-4840-an-old-pong-passes-for-a-long-round-trip.md) | low | An old pong passes for a long round trip |
-| [5207](bug-5207-unlike-declarations-sell-a-seat-twice.md) | critical | Unlike declarations sell a seat twice |
-| [5213](bug-5213-an-exclusion-leaves-half-an-atomic-entry.md) | critical | An exclusion leaves half an atomic entry |
-| [5217](bug-5217-a-read-by-key-lacks-an-entry-with-that-key.md) | critical | A read by key lacks an entry with that key |
-| [5220](bug-5220-a-quota-lands-a-paused-clients-append-late.md) | critical | A quota lands a paused client's append late |
 | [5306](bug-5306-sarama-skips-from-another-regions-offset.md) | critical | Sarama skips from another region's offset |
-| [5307](bug-5307-a-moved-streams-table-lacks-rows.md) | critical | A moved Streams table lacks rows |
-| [5310](bug-5310-an-added-region-chooses-other-primary-copies.md) | critical | An added region chooses other primary copies |
-| [5314](bug-5314-late-and-dead-members-disturb-kafkas-groups.md) | high | Late and dead members disturb Kafka's groups |
-| [5404](bug-5404-a-throttled-disk-is-given-lanes-again-and-again.md) | high | A throttled disk is given lanes again and again |
 | [5405](bug-5405-a-large-region-never-finds-its-relay.md) | high | A large region never finds its relay |
 | [5406](bug-5406-a-mended-link-is-not-taken-again.md) | medium | A mended link is not taken again |
 | [5407](bug-5407-the-first-entry-of-a-small-backlog-is-late.md) | medium | The first entry of a small backlog is late |
@@ -230,19 +222,16 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [5603](bug-5603-a-go-or-java-group-does-nothing-behind-a-balancer.md) | high | A Go or Java group does nothing behind a balancer |
 | [5604](bug-5604-a-shared-session-outgrows-its-url.md) | high | A shared session outgrows its URL |
 | [5605](bug-5605-a-go-or-java-client-is-stranded-by-one-node.md) | high | A Go or Java client is stranded by one node |
-| [5606](bug-5606-an-append-quota-fails-go-and-java-appends.md) | high | An append quota fails Go and Java appends |
 | [5607](bug-5607-go-and-java-fail-on-quiet-keys-and-sick-nodes.md) | high | Go and Java fail on quiet keys and sick nodes |
 | [5608](bug-5608-closing-a-go-or-java-client-misbehaves.md) | high | Closing a Go or Java client misbehaves |
 | [5702](bug-5702-a-stopped-parent-blocks-an-added-lanes-readers.md) | high | A stopped parent blocks an added lane's readers |
 | [5703](bug-5703-an-empty-new-lane-stops-a-region.md) | high | An empty new lane stops a region |
 | [5704](bug-5704-no-alert-names-a-lane-that-is-wholly-down.md) | high | No alert names a lane that is wholly down |
 | [5705](bug-5705-two-stopped-lanes-refuse-every-http-append.md) | high | Two stopped lanes refuse every append that has no context |
-| [5880](bug-5880-an-upgrade-refuses-a-group-that-moved-long-ago.md) | medium | An upgrade refuses a group that moved long ago |
-| [5904](bug-5904-a-thawed-process-makes-old-keys.md) | medium | A thawed process makes keys that are too old |
 | [5911](bug-5911-a-number-given-to-another-shard-seems-committed.md) | medium | A lost number that is given to another shard seems committed |
-| [5923](bug-5923-a-slow-bucket-stops-the-backup.md) | high | A slow bucket stops the backup |
 | [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | Atomic appends overrun the reserve |
 | [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | An old topic's offset is taken in another region |
+| [6206](bug-6206-a-retirement-is-refused-for-entries-that-do-not-exist.md) | low | A retirement is refused for entries that do not exist |
 
 <!-- end -->
 
