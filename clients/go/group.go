@@ -86,14 +86,18 @@ func (m *member) work(ctx context.Context, handle Handler) (*Error, error) {
 	defer m.send(context.WithoutCancel(ctx), firstPatience, request{method: "DELETE", path: m.path})
 	var covered []string
 	for {
+		stop := m.keepAlive(ctx)
 		page, err := m.read(ctx)
+		stop()
 		covered = m.session.replace(covered, page.context)
 		if len(page.Entries) > 0 {
 			result, failure := m.handle(ctx, handle, page.Entries)
 			if failure != nil {
 				return nil, failure
 			}
+			stop = m.keepAlive(ctx)
 			err = m.commit(ctx, page.batch, result)
+			stop()
 		}
 		switch {
 		case err == nil:
@@ -123,10 +127,14 @@ func (m *member) read(ctx context.Context) (wirePage, *Error) {
 	return page, page.problem
 }
 
-// handle keeps the member alive while the handler runs.
 func (m *member) handle(ctx context.Context, handle Handler, entries []Entry) (*Record, error) {
+	defer m.keepAlive(ctx)()
+	return handle(ctx, entries)
+}
+
+// keepAlive sends heartbeats until it is stopped. A handler may take long, and so may an answer that a quota slows.
+func (m *member) keepAlive(ctx context.Context) context.CancelFunc {
 	alive, stop := context.WithTimeout(ctx, longestHandling)
-	defer stop()
 	go func() {
 		for {
 			select {
@@ -137,7 +145,7 @@ func (m *member) handle(ctx context.Context, handle Handler, entries []Entry) (*
 			}
 		}
 	}()
-	return handle(ctx, entries)
+	return stop
 }
 
 func (m *member) commit(ctx context.Context, batch string, result *Record) *Error {

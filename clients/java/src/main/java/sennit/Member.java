@@ -49,11 +49,12 @@ final class Member implements AutoCloseable {
   <E extends Exception> void work(Group.Handler<E> handler) throws Failure, E {
     List<String> covered = List.of();
     while (true) {
+      CountDownLatch done = keepAlive();
       try {
         Fields.Received batch = read();
         covered = contexts.replace(covered, batch.context());
         if (!batch.page().entries().isEmpty()) {
-          commit(batch.batch(), handle(handler, batch.page().entries()));
+          commit(batch.batch(), handler.handle(batch.page().entries()));
         }
       } catch (Failure failure) {
         Region.pause(PAUSE_MS);
@@ -63,6 +64,8 @@ final class Member implements AutoCloseable {
           }
           throw failure;
         }
+      } finally {
+        done.countDown();
       }
     }
   }
@@ -76,21 +79,17 @@ final class Member implements AutoCloseable {
     }
   }
 
-  /** Keeps the member alive while the handler runs. */
-  private <E extends Exception> Optional<NewEntry> handle(Group.Handler<E> handler, List<Entry> entries) throws E {
-    var handled = new CountDownLatch(1);
+  /** Sends heartbeats until the latch opens. A handler may take long, and so may an answer that a quota slows. */
+  private CountDownLatch keepAlive() {
+    var done = new CountDownLatch(1);
     client.background.submit(
         () -> {
-          for (int sent = 0; sent < MAX_HEARTBEATS && !handled.await(HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS); sent++) {
+          for (int sent = 0; sent < MAX_HEARTBEATS && !done.await(HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS); sent++) {
             send(new Request("POST", path + "/heartbeat"));
           }
           return null;
         });
-    try {
-      return handler.handle(entries);
-    } finally {
-      handled.countDown();
-    }
+    return done;
   }
 
   private void commit(String batch, Optional<NewEntry> result) throws Failure {
