@@ -62,6 +62,8 @@ extern Link *links[];
 extern int link_count;
 // Waits until every server should be listening. It must come before `dial` and `run`.
 void open_loop(void);
+int listen_on(int port);
+int connect_to(int node, int port);
 Link *dial(int node);
 void queue(Link *link, Header header, const char *body);
 void flush(Link *link);
@@ -69,4 +71,5 @@ void send_now(Link *link, Header header, const char *body);
 _Noreturn void run(Role role);
 
 void serve(void);
+void heal(double entries);
 void generate(int region, int part);

@@ -69,17 +69,28 @@ void open_loop(void) {
   while (now() < settings.start - 3) usleep(10000);
 }
 
-Link *dial(int node) {
-  char host[256] = "127.0.0.1", port[16];
+int listen_on(int port) {
+  int listener = socket(AF_INET, SOCK_STREAM, 0);
+  struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port)};
+  address.sin_addr.s_addr = htonl(*settings.host_prefix ? INADDR_ANY : INADDR_LOOPBACK);
+  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+  if (bind(listener, (void *)&address, sizeof address) || listen(listener, SOMAXCONN)) fail("cannot listen");
+  return listener;
+}
+
+int connect_to(int node, int port) {
+  char host[256] = "127.0.0.1", service[16];
   if (*settings.host_prefix) snprintf(host, sizeof host, "%s%d", settings.host_prefix, node);
-  snprintf(port, sizeof port, "%d", FIRST_PORT + node);
+  snprintf(service, sizeof service, "%d", port);
   struct addrinfo *found;
-  if (getaddrinfo(host, port, &(struct addrinfo){.ai_family = AF_INET}, &found)) fail("a server's name is unknown");
+  if (getaddrinfo(host, service, &(struct addrinfo){.ai_family = AF_INET}, &found)) fail("a server's name is unknown");
   int connection = socket(AF_INET, SOCK_STREAM, 0);
   if (connect(connection, found->ai_addr, found->ai_addrlen)) fail("cannot connect to a server");
   freeaddrinfo(found);
-  return adopt(connection);
+  return connection;
 }
+
+Link *dial(int node) { return adopt(connect_to(node, FIRST_PORT + node)); }
 
 void queue(Link *link, Header header, const char *body) {
   put(&link->out, &header, sizeof header);

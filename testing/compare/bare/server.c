@@ -2,7 +2,6 @@
 #include "bare.h"
 
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -181,11 +180,7 @@ static void tick(void) {
 }
 
 void serve(void) {
-  int listener = socket(AF_INET, SOCK_STREAM, 0);
-  struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(FIRST_PORT + settings.me)};
-  address.sin_addr.s_addr = htonl(*settings.host_prefix ? INADDR_ANY : INADDR_LOOPBACK);
-  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
-  if (bind(listener, (void *)&address, sizeof address) || listen(listener, SOMAXCONN)) fail("cannot listen");
+  int listener = listen_on(FIRST_PORT + settings.me);
 
   disk.file = open(settings.folder, O_TMPFILE | O_WRONLY | O_DIRECT | O_DSYNC, 0600);
   if (disk.file < 0) fail("cannot make a file for direct writes in that folder");
