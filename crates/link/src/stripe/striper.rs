@@ -56,7 +56,6 @@ pub struct Striper {
     turn: usize,
     /// Only so many of the connections are given chunks.
     pub usable: usize,
-    pub is_spread: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,7 +91,6 @@ impl Striper {
             pacing: None,
             turn: 0,
             usable: MAX_CONNECTIONS,
-            is_spread: false,
         }
     }
 
@@ -132,7 +130,7 @@ impl Striper {
     /// Whether the next bytes may go straight to the first connection, in place of [`Self::push`].
     pub fn is_direct(&self) -> bool {
         let first = &self.connections[0];
-        let is_enough = self.connections.len() == 1 || (self.pacing.is_none() && !self.is_spread);
+        let is_enough = self.connections.len() == 1 || self.pacing.is_none();
         let can_continue = self.is_in_direct_frame || self.frames.is_at_boundary();
         is_enough
             && can_continue
@@ -217,12 +215,12 @@ impl Striper {
         }
         self.pacing.take_if(|pacing| pacing.bytes_per_s > MAX_BYTES_PER_S);
         self.connections.iter_mut().for_each(|it| it.tokens = (it.tokens + gain).min(depth as f64));
-        if self.is_spread { MAX_CHUNK_BYTES } else { depth }
+        depth
     }
 
     fn choose(&mut self, bytes: usize) -> Option<usize> {
         let mut connections = self.connections.iter().take(self.usable);
-        if let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room()).filter(|_| !self.is_spread) {
+        if let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room()) {
             self.connections[first].tokens -= bytes as f64;
             return Some(first);
         }

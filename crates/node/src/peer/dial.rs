@@ -283,9 +283,6 @@ impl Dialler {
         let call = async {
             let connection = Connection::new(StripedStream::new(secure(shared, to, tcp??).await?));
             connection.socket().fix_width(self.link.channel.connections(self.is_remote()));
-            if self.link.channel == Channel::Bulk && self.is_remote() && std::env::var("SX_WIDE").is_ok() {
-                connection.socket().spread();
-            }
             if self.link.channel == Channel::Data {
                 connection.socket().mark_unpaced();
             }

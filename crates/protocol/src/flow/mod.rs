@@ -16,7 +16,6 @@ mod interval;
 mod pacer;
 mod shared_sync;
 mod start;
-pub(crate) mod sx;
 
 use std::time::Duration;
 
@@ -31,7 +30,7 @@ pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
 use self::start::CatchUpStart;
 use crate::messages::Timing;
-use crate::timeouts::{BUSY_HOLD, COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
+use crate::timeouts::{COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
 
 /// A link is thin if no burst has come this fast.
 pub(crate) const THIN_BYTES_PER_S: f64 = 6e6;
@@ -63,7 +62,6 @@ pub(crate) struct Scheduler {
     /// What backlogs have sent and received in this tick.
     catch_up_bytes: u64,
     catching_up_until: Time,
-    busy_until: Time,
     pub copy_window: CopyWindow,
     pub input_lag: InputLag,
     shares: [Share; 4],
@@ -76,7 +74,6 @@ pub(crate) struct Scheduler {
     start: CatchUpStart,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
-    pub readings: Vec<(u32, u32)>,
 }
 
 /// The queues between this node and another of its region.
@@ -151,10 +148,6 @@ impl Scheduler {
         let outbound = at_receivers.fold(common_delay(echoing().map(|path| path.outbound.0)), Duration::max);
         let safe_bytes_per_s = self.start.tick(now, self.catch_up_bytes > 0);
         (self.ingress.safe_bytes_per_s, self.egress.safe_bytes_per_s) = (safe_bytes_per_s, safe_bytes_per_s);
-        if sx::sx!("SX_TRACE") > 0 {
-            self.readings.push(((inbound.as_micros() / 100) as u32, (outbound.as_micros() / 100) as u32));
-        }
-        let (inbound, outbound) = if sx::sx!("SX_NO_PACER") > 0 { Default::default() } else { (inbound, outbound) };
         self.ingress.tick(now, inbound);
         self.compaction.tick(now, inbound.max(self.disk_delay(now)));
         if self.catch_up_bytes >= FAST_CATCH_UP_BYTES {
@@ -162,9 +155,6 @@ impl Scheduler {
         }
         self.catch_up_bytes = 0;
         self.egress.tick(now, outbound);
-        if !self.egress.delay.is_zero() || self.shares.iter().any(|share| share.is_short) {
-            self.busy_until = now + BUSY_HOLD;
-        }
         for share in &mut self.shares {
             share.was_short = std::mem::take(&mut share.is_short);
         }
@@ -179,11 +169,6 @@ impl Scheduler {
         let ready_at = share.bucket.ready_at(now, bytes_per_s);
         share.is_short |= ready_at > now;
         self.has_come(now, ready_at)
-    }
-
-    /// Whether what this node sends has lately queued, or waited for its pacer.
-    pub fn is_busy(&self, now: Time) -> bool {
-        now < self.busy_until
     }
 
     /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.
@@ -278,13 +263,6 @@ impl Scheduler {
         let own = u128::from(backlog_bytes) + 1;
         let all = own.max(self.inbound_backlog_bytes.into());
         (u128::from(self.ingress.bytes_per_s) * own / all).max(1) as u64
-    }
-
-    pub fn trace(&mut self) -> String {
-        let list = |of: fn(&(u32, u32)) -> u32| Vec::from_iter(self.readings.iter().map(of));
-        let text = format!(r#""in":{},"out":{},"rin":{:?},"rout":{:?}"#, self.ingress.trace(), self.egress.trace(), list(|it| it.0), list(|it| it.1));
-        self.readings.clear();
-        text
     }
 
     pub fn report(

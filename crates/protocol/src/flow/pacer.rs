@@ -142,10 +142,6 @@ impl Pacer {
         has_queue && self.used_bytes_per_s < 4.0 * MIN_BYTES_PER_S as f64
     }
 
-    pub fn trace(&self) -> String {
-        format!("[{},{},{}]", self.bytes_per_s >> 10, self.used_bytes_per_s as u64 >> 10, self.jitter.as_micros())
-    }
-
     pub fn is_near_least(&self) -> bool {
         self.bytes_per_s < 4 * MIN_BYTES_PER_S
     }
@@ -178,7 +174,6 @@ impl Pacer {
     }
 
     fn record_reading(&mut self, reading: Duration) {
-        let reading = reading.saturating_sub(Duration::from_millis(super::sx::sx!("SX_TARGET_MS")));
         self.update_jitter(reading);
         self.readings.rotate_right(1);
         self.readings[0] = reading;

@@ -19,7 +19,6 @@ mod inputs;
 mod mirror;
 mod mirrors;
 mod outflow;
-mod relief;
 mod sender;
 mod senders;
 mod sessions;

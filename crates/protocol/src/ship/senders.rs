@@ -160,17 +160,8 @@ impl MirrorSenders {
             sender.tick(now);
             let outflow = self.outflows.entry(session_of(*key)).or_default();
             outflow.feeds += 1;
-            sender.sample(outflow.has_credit());
             outflow.backlog_bytes = outflow.backlog_bytes.saturating_add(sender.backlog_bytes);
         }
-    }
-
-    pub fn trace(&mut self) -> String {
-        let feeds = self.feeds.iter_mut().map(|((node, feed), it)| {
-            let (waits, sent) = (std::mem::take(&mut it.waits), std::mem::take(&mut it.sent_bytes).map(|it| it >> 10));
-            format!("[{},{},{},{},{},{waits:?},{sent:?}]", node.0, feed.stream.lane.0, feed.stream.origin.0, u8::from(feed.is_backfill), it.backlog_bytes >> 10)
-        });
-        Vec::from_iter(feeds).join(",")
     }
 
     pub fn awaits(&self, key: SenderKey, ticket: Ticket) -> bool {
@@ -200,18 +191,10 @@ fn send_next(
         sender.send(ctx, key, outflow, max_bytes, true);
         return true;
     }
-    let is_free = crate::flow::sx::sx!("SX_FREE_RING") > 0 && sender.is_nearby(ctx);
-    sender.last_wait = if sender.must_pause(ctx, key.1) {
-        5
-    } else if !outflow.may_send_backlog(ctx) {
-        3
-    } else if !is_free && !ctx.flow.scheduler.may_send(ctx.now, sender.kind) {
-        4
-    } else {
-        6
-    };
-    sender.is_held_back = matches!(sender.last_wait, 4 | 5);
-    if sender.last_wait != 6 {
+    if sender.must_pause(ctx, key.1)
+        || !outflow.may_send_backlog(ctx)
+        || !ctx.flow.scheduler.may_send(ctx.now, sender.kind)
+    {
         return false;
     }
     let max_bytes = ctx.flow.scheduler.quantum_bytes().max(MIN_PACED_BYTES).min(max_bytes);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{CopyWait, NodeId, Stream};
+use sennit_wire::{CopyWait, NodeId};
 
 use super::inflow::{Demand, Inflow};
 use super::shared_credit::max_windows;
@@ -21,8 +21,7 @@ pub(super) struct Sessions {
     pub slow_paths: SlowPaths,
     /// The nodes whose links have opened since the last tick.
     pub opened: BTreeSet<NodeId>,
-    /// How fast each stream came when it last kept up, or has since crossed as a backlog. Its next session begins with that.
-    bytes_per_s: BTreeMap<Stream, f64>,
+    /// What each source delivered while its streams last kept up.
     live_bytes_per_s: BTreeMap<NodeId, f64>,
 }
 
@@ -70,19 +69,7 @@ impl Sessions {
         }
         let live_bytes_per_s = self.live_bytes_per_s.entry(key.node).or_default();
         let inflow = inflow.filter(|it| !it.is_silent(ctx, key));
-        let mut inflow = inflow.unwrap_or_else(|| {
-            let known = feeds.iter().filter_map(|it| self.bytes_per_s.get(&it.feed.stream)).sum();
-            Inflow::new(ctx, key, region, demand, if crate::flow::sx::sx!("SX_CARRY") > 0 { known } else { *live_bytes_per_s })
-        });
-        if !key.is_backfill && feeds.iter().all(|it| it.silence(ctx.now) < PULL_INTERVAL / 2) {
-            let each = inflow.bytes_per_s / feeds.len() as f64;
-            for feed in feeds.iter() {
-                let known = self.bytes_per_s.entry(feed.feed.stream).or_default();
-                if !demand.is_old || (region != ctx.setup.origin && each > *known) {
-                    *known = each;
-                }
-            }
-        }
+        let mut inflow = inflow.unwrap_or_else(|| Inflow::new(ctx, key, region, demand, *live_bytes_per_s));
         if !demand.is_old
             && !key.is_backfill
             && feeds.iter().all(|it| it.silence(ctx.now) < PULL_INTERVAL / 2)
