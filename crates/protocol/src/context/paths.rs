@@ -52,6 +52,7 @@ struct Peer {
     reaches: Vec<(NodeId, Option<NodeId>)>,
     reaches_sought: Vec<NodeId>,
     offers: Option<Vec<Offer>>,
+    is_busy: bool,
     /// When its offers last came through relays.
     relayed: Option<Time>,
 }
@@ -95,6 +96,7 @@ impl Paths {
             reaches,
             reaches_sought,
             offers,
+            is_busy: false,
             relayed: None,
         };
         self.peers.entry(node).or_insert(new).pinged = now;
@@ -111,7 +113,7 @@ impl Paths {
         peer.round_trips = Some((peer.round_trips.map_or(took, |(shortest, _)| shortest.min(took)), took));
         (peer.heard, peer.has_answered) = (now, true);
         (peer.reaches, peer.offers) = (advert.reaches, Some(advert.offers));
-        peer.reaches_sought = advert.reaches_sought;
+        (peer.reaches_sought, peer.is_busy) = (advert.reaches_sought, advert.is_busy);
     }
 
     /// It says nothing of the direct path.
@@ -147,6 +149,11 @@ impl Paths {
 
     pub fn answers(&self, now: Time, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.answers(now))
+    }
+
+    /// Whether it last said that it has no room to send another backlog.
+    pub fn is_busy(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_busy)
     }
 
     pub fn round_trip(&self, node: NodeId) -> Duration {

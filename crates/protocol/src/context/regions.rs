@@ -303,7 +303,8 @@ impl RemoteRegions {
         let offers = paths.offers.iter().filter(|offer| is_compared || offer.is_new()).copied().collect();
         let (reaches, reaches_sought) =
             (paths.reaches(ctx.now, origin == ctx.setup.origin), paths.reaches_in(ctx.now, &sought));
-        let advert = Advert { ping_nanos: nanos, reaches, reaches_sought, offers };
+        let is_busy = ctx.flow.scheduler.is_busy(ctx.now);
+        let advert = Advert { ping_nanos: nanos, reaches, reaches_sought, offers, is_busy };
         let wants_routes = |it: &Origin| ctx.map.nodes.contains_key(&from) || sought.contains(it);
         let referrals =
             unreachable.iter().filter_map(|it| Self::referral(ctx, *it, wants_routes(it))).collect();

@@ -30,7 +30,7 @@ pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
 use self::start::CatchUpStart;
 use crate::messages::Timing;
-use crate::timeouts::{COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
+use crate::timeouts::{BUSY_HOLD, COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
 
 /// A link is thin if no burst has come this fast.
 pub(crate) const THIN_BYTES_PER_S: f64 = 6e6;
@@ -62,6 +62,7 @@ pub(crate) struct Scheduler {
     /// What backlogs have sent and received in this tick.
     catch_up_bytes: u64,
     catching_up_until: Time,
+    busy_until: Time,
     pub copy_window: CopyWindow,
     pub input_lag: InputLag,
     shares: [Share; 4],
@@ -155,6 +156,10 @@ impl Scheduler {
         }
         self.catch_up_bytes = 0;
         self.egress.tick(now, outbound);
+        let is_short = self.shares.iter().any(|share| share.is_short);
+        if is_short || !self.egress.delay.is_zero() || self.is_overrun() {
+            self.busy_until = now + BUSY_HOLD;
+        }
         for share in &mut self.shares {
             share.was_short = std::mem::take(&mut share.is_short);
         }
@@ -169,6 +174,11 @@ impl Scheduler {
         let ready_at = share.bucket.ready_at(now, bytes_per_s);
         share.is_short |= ready_at > now;
         self.has_come(now, ready_at)
+    }
+
+    /// Whether what this node sends has lately queued, waited for its pacer, or had to pause.
+    pub fn is_busy(&self, now: Time) -> bool {
+        now < self.busy_until
     }
 
     /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.

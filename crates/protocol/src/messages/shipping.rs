@@ -133,6 +133,8 @@ pub(crate) struct Advert {
     /// The nodes that it reaches in the regions that the caller [seeks](RegionPing::sought).
     pub reaches_sought: Vec<NodeId>,
     pub offers: Vec<Offer>,
+    /// It has no room to send another backlog.
+    pub is_busy: bool,
 }
 
 /// The newest unbroken stretch of a stream that a node can ship.
@@ -231,6 +233,8 @@ pub struct Pull {
 pub(crate) enum FeedStatus {
     Feeding {
         tip: StreamState,
+        /// The source's own pacer keeps it from sending more.
+        is_held_back: bool,
     },
     Missing,
     /// The next records are on these nodes of the source's region. The pull may have been forwarded to the first.

@@ -49,6 +49,8 @@ pub(crate) struct MirrorReceiver {
     pub offered: Option<StreamState>,
     /// When records were last taken, or else when the pull began.
     pub advanced: Time,
+    /// How many of the source's last answers said that its pacer held this feed back.
+    held_answers: u64,
     pub fault: Option<SourceFault>,
     /// The records that the source has said that it does not have.
     pub lacks: Option<RangeInclusive<Index>>,
@@ -95,6 +97,7 @@ impl MirrorReceiver {
             until: range.1,
             offered: None,
             advanced: ctx.now,
+            held_answers: 0,
             fault: None,
             lacks: None,
             evicted: None,
@@ -235,7 +238,8 @@ impl MirrorReceiver {
         }
         self.heard = Some(now);
         match status {
-            FeedStatus::Feeding { tip } => {
+            FeedStatus::Feeding { tip, is_held_back } => {
+                self.held_answers = if is_held_back { self.held_answers.saturating_add(1) } else { 0 };
                 self.offered = Some(tip);
                 if tip.position.index >= self.expected {
                     self.owed.get_or_insert((tip.position.index, now));
@@ -270,6 +274,12 @@ impl MirrorReceiver {
     /// Whether the source has said that it has the next record.
     pub fn is_offered(&self) -> bool {
         self.offered.is_some_and(|tip| tip.position.index >= self.next)
+    }
+
+    /// Whether the source's own pacer has held it back for two to four answers. Feeds differ in that, so that they do not all
+    /// leave one source at once.
+    pub fn is_held_back(&self) -> bool {
+        self.held_answers >= 2 + self.feed_id % 3
     }
 
     pub fn is_ready(&self) -> bool {

@@ -19,6 +19,7 @@ mod inputs;
 mod mirror;
 mod mirrors;
 mod outflow;
+mod relief;
 mod sender;
 mod senders;
 mod sessions;

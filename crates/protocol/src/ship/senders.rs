@@ -182,6 +182,7 @@ fn send_next(
     sender: &mut MirrorSender,
     outflow: &mut Outflow,
 ) -> bool {
+    sender.is_held_back = false;
     if !outflow.has_credit() || outflow.is_gathering {
         return false;
     }
@@ -191,10 +192,12 @@ fn send_next(
         sender.send(ctx, key, outflow, max_bytes, true);
         return true;
     }
-    if sender.must_pause(ctx, key.1)
-        || !outflow.may_send_backlog(ctx)
-        || !ctx.flow.scheduler.may_send(ctx.now, sender.kind)
-    {
+    let must_pause = sender.must_pause(ctx, key.1);
+    if !must_pause && !outflow.may_send_backlog(ctx) {
+        return false;
+    }
+    if must_pause || !ctx.flow.scheduler.may_send(ctx.now, sender.kind) {
+        sender.is_held_back = true;
         return false;
     }
     let max_bytes = ctx.flow.scheduler.quantum_bytes().max(MIN_PACED_BYTES).min(max_bytes);

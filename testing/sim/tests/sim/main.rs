@@ -11,6 +11,7 @@ mod bucket_reads;
 mod bucket_standing;
 mod bucket_windows;
 mod buckets;
+mod busy_sources;
 mod catch_up;
 mod clocks;
 mod costs;
