@@ -24,3 +24,4 @@ Journals 800 and 880 ran on 32 cores, where no pacer ever cuts. One machine cann
 Three sites of nine four-core servers and three generators are the smallest that have shown the 40 s.
 
 A second series asks what only those machines can say of the remedy: **does moving a backlog to an idle holder shorten the heal, and is it worth letting it cross twice?**
+A third asks whether **the code as it lands heals the 23 million within twice the control's time,** and whether a split of three times a share now ends by itself (BUG-5401).
