@@ -84,7 +84,9 @@ pub fn from_snapshot(error: sennit::SnapshotError) -> PyErr {
 pub fn from_state(error: sennit::StateError) -> PyErr {
     match error {
         sennit::StateError::NoKeys => PyValueError::new_err(error.to_string()),
-        sennit::StateError::Undeclared | sennit::StateError::HomeUnsettled { .. } | sennit::StateError::OtherDeclaration { .. } => {
+        sennit::StateError::Undeclared
+        | sennit::StateError::HomeUnsettled { .. }
+        | sennit::StateError::OtherDeclaration { .. } => {
             Refused::new_err((error.to_string(), error.is_retryable()))
         }
         sennit::StateError::NotOwner { ref region } | sennit::StateError::OtherHome { ref region } => {

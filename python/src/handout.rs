@@ -82,8 +82,10 @@ impl<E: Clone> Handout<E> {
     /// The entries that are left, on each shard that is being read, if they must be checked for trims before they are given.
     pub fn unvouched(&self, is_read: impl Fn(Shard) -> bool) -> Option<Vec<(Shard, Stamp)>> {
         let left = self.outcome.as_ref().ok()?.get(self.given..).filter(|it| !it.is_empty())?;
-        let copies = left.iter().map(Py::get).flat_map(|it| it.shards.iter().map(|shard| (Shard(*shard), it.stamp)));
-        (self.vouched_at.elapsed() >= TRIM_LEASE).then(|| copies.filter(|(shard, _)| is_read(*shard)).collect())
+        let copies =
+            left.iter().map(Py::get).flat_map(|it| it.shards.iter().map(|shard| (Shard(*shard), it.stamp)));
+        (self.vouched_at.elapsed() >= TRIM_LEASE)
+            .then(|| copies.filter(|(shard, _)| is_read(*shard)).collect())
     }
 
     /// The stamps of the entries that have been given, or were before the last read, unless nothing else is left.

@@ -120,7 +120,8 @@ impl Source {
 impl State {
     fn unvouched(&self) -> Option<(Client, Vec<(Shard, Stamp)>)> {
         let Source::Open { client, .. } = &self.source else { return None };
-        let entries = self.handout.unvouched(|shard| self.before.place_on(shard, client.origin()).is_some())?;
+        let entries =
+            self.handout.unvouched(|shard| self.before.place_on(shard, client.origin()).is_some())?;
         Some((client.clone(), entries))
     }
 
