@@ -101,13 +101,18 @@ impl<'a> PackedSpan<'a> {
 
     /// The block's rows that have any of the span's records, whole.
     pub fn whole_rows(&self, block: &Block) -> Result<Vec<Record>, ReadFault> {
-        self.rows(block, &block.frames.all())
+        self.rows(block, &block.frames.all(), None)
     }
 
-    /// The same rows, with only the chunks in these frames.
-    pub fn rows(&self, block: &Block, frames: &[Section]) -> Result<Vec<Record>, ReadFault> {
+    /// The same rows, with only the chunks in these frames, and perhaps only those of some ascending shards.
+    pub fn rows(
+        &self,
+        block: &Block,
+        frames: &[Section],
+        only: Option<&[Shard]>,
+    ) -> Result<Vec<Record>, ReadFault> {
         let reads = reads_of(block, frames).into_iter().map(|range| Ok((range.start, self.read(range)?)));
-        self.rows_in(&reads.collect::<io::Result<Vec<_>>>()?, block, frames)
+        self.rows_in(&reads.collect::<io::Result<Vec<_>>>()?, block, frames, only)
     }
 
     /// Each of `reads` is an offset, and the bytes there.
@@ -116,12 +121,13 @@ impl<'a> PackedSpan<'a> {
         reads: &[(u64, Vec<u8>)],
         block: &Block,
         frames: &[Section],
+        only: Option<&[Shard]>,
     ) -> Result<Vec<Record>, ReadFault> {
         let open =
             |fragment: &Section| reads.iter().find_map(|(offset, bytes)| fragment.open(*offset, bytes));
         let decode = || {
             let frames = frames.iter().map(open).collect::<Option<_>>()?;
-            block.rows(self.span.extent.stream, &open(&block.headers)?, frames)
+            block.rows_of(only, self.span.extent.stream, &open(&block.headers)?, frames)
         };
         let mut rows = decode().ok_or(self.damaged(block.first..=block.last()))?;
         rows.retain(|row| self.span.first <= row.index() && row.first_index() <= self.span.last);
@@ -145,7 +151,7 @@ impl<'a> PackedSpan<'a> {
                 self.read_mended(&stripes, section)?
             });
         }
-        self.rows_in(&reads, block, &block.frames.all())
+        self.rows_in(&reads, block, &block.frames.all(), None)
     }
 
     /// The groups that have the section, and their offset.

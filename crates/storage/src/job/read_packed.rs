@@ -56,7 +56,7 @@ pub fn read_packed(read: &DiskRead, disk: &dyn Disk) -> Result<Answer, ReadFault
         }
         // The last blocks had nothing for it, but the page must say that it covers them.
         (Some((_, last)), Some(packed)) if last.index() < packed.span.last => {
-            rows.extend(packed.rows(packed.block_at(packed.span.last), &[])?.pop());
+            rows.extend(packed.rows(packed.block_at(packed.span.last), &[], None)?.pop());
         }
         (None, Some(packed)) => return answer_short(read, &packed),
         _ => {}
@@ -88,12 +88,11 @@ impl Gathering<'_> {
     /// Returns whether it got to the end of the span with room for more.
     fn add_span(&mut self, packed: &PackedSpan) -> Result<bool, ReadFault> {
         let query = self.query;
-        let (shards, ahead) = match &query.want {
-            Want::Chunks(Selection::Only(shards)) => {
-                (Some(packed.shards(Some(shards))?), PARTIAL_BLOCKS_AHEAD)
-            }
+        let (only, ahead) = match &query.want {
+            Want::Chunks(Selection::Only(shards)) => (Some(&shards[..]), PARTIAL_BLOCKS_AHEAD),
             _ => (None, WHOLE_BLOCKS_AHEAD),
         };
+        let shards = only.map(|only| packed.shards(Some(only))).transpose()?;
         // After a crash the seek can be beyond the span, and still inside its last bundle.
         let from = query.seek.from.min(packed.span.last);
         let blocks = packed.blocks(from).filter(|(_, block)| query.seek.is_reached_by(&block.stream_state));
@@ -117,7 +116,8 @@ impl Gathering<'_> {
                 packed.prefetch(plan[asked].0, &plan[asked].1);
                 asked += 1;
             }
-            for row in packed.rows(block, frames)? {
+            // Other shards' entries can show where the first row begins, and are of no use after that.
+            for row in packed.rows(block, frames, only.filter(|_| !self.rows.is_empty()))? {
                 if !self.rows.is_empty() || query.seek.is_reached_by(row.stream_state()) {
                     self.bytes += size_for(query, &row);
                     self.rows.push(row);

@@ -29,7 +29,7 @@ impl TrimScan {
             (false, _) => self.last_header(disk)?,
             (true, None) => {
                 let packed = PackedSpan::open(last, disk)?;
-                let row = packed.rows(packed.block_at(last.last), &[])?.pop();
+                let row = packed.rows(packed.block_at(last.last), &[], None)?.pop();
                 row.expect("a block has each of its records").header().clone()
             }
             (true, Some(epoch)) => return self.end_inside_pack(epoch, disk),

@@ -90,11 +90,28 @@ impl Block {
     }
 
     /// Puts the rows together again, with the chunks of only these frames. Returns nothing if they are malformed.
-    pub fn rows(&self, stream: Stream, headers: &[u8], mut frames: Vec<Cow<[u8]>>) -> Option<Vec<Record>> {
+    pub fn rows(&self, stream: Stream, headers: &[u8], frames: Vec<Cow<[u8]>>) -> Option<Vec<Record>> {
+        self.rows_of(None, stream, headers, frames)
+    }
+
+    /// The same, with the chunks of only some ascending shards, or else of all.
+    pub fn rows_of(
+        &self,
+        only: Option<&[Shard]>,
+        stream: Stream,
+        headers: &[u8],
+        mut frames: Vec<Cow<[u8]>>,
+    ) -> Option<Vec<Record>> {
         let headers = Vec::<(Bytes, Bytes)>::from_bytes(Bytes::copy_from_slice(headers)).ok()?;
         let mut chunks = vec![Vec::new(); headers.len()];
         for frame in &mut frames {
-            decode_frame(frame, &mut chunks).ok()?;
+            let is_wanted = |shard| only.is_none_or(|only| only.binary_search(&shard).is_ok());
+            for_each_chunk(frame, |row, chunk| {
+                chunks
+                    .get_mut(row as usize)
+                    .map(|of_row| of_row.extend(is_wanted(chunk.shard).then_some(chunk)))
+            })
+            .ok()?;
         }
         let (mut rows, mut next) = (Vec::with_capacity(headers.len()), self.first);
         for ((header, changes), chunks) in headers.into_iter().zip(chunks) {
