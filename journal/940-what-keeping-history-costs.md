@@ -4,12 +4,14 @@
 To repeat: `testing/scenes/keeping.py`. The two smaller programs are in the commit "apparatus: time compaction of a real folder, and codecs on its frames", and those after it.
 
 **The problem.** At 461,000 JSON entries a second, nine nodes took 9.9 cores if they kept their history, and 5.3 if retention took it at once ([885](885-what-appends-wait-behind.md) has the same at half the rate).
-That is 1.1 µs for each entry on each replica. The goal was a quarter more, which allows 0.32 µs, or 29% of what it took, with disks at most a quarter larger.
+The goal was a quarter more, which allows 320 ns for each entry on each replica, with disks at most a quarter larger.
+
+**The answer.** Compaction takes about 43% less CPU, for 2% more disk. History still costs about twice the cores. It had cost more than we thought.
 
 ## Where the time went
 
 A real node's folder was copied under load, and compacted on one thread. The load was one region of the main job, at 154,000 a second: 250 entries in a record, and five in a chunk.
-The machine was very busy, and its times are about 1.7 times a quiet one's, and wander by a tenth. So compare only within a row. Shares are of a profile on tmpfs, and are rough.
+The machine was very busy, and times wander by a tenth or more, so programs ran in turn, and only figures in one row compare. This table is pieced together from profiles on tmpfs, and is rough.
 
 | ns for each entry | Before | After | The least that it could be |
 |---|--:|--:|---|
@@ -21,7 +23,7 @@ The machine was very busy, and its times are about 1.7 times a quiet one's, and 
 | Checksums | 70 | 30 | 20 |
 | **All** | **1,850** | **1,050** | **650** |
 
-The thread computes all the time. On ext4 the kernel took 400 ns more, for the page cache, the device and fsyncs. The goal is 540 in these units.
+The thread computes all the time. On ext4 the kernel took 400 ns more, for the page cache, the device and fsyncs.
 
 ## Each change by itself
 
@@ -36,6 +38,45 @@ The thread computes all the time. On ext4 the kernel took 400 ns more, for the p
 | zstd writes straight into the output | 1,097 | 1,058 |
 
 A pack is also synced each 128 KiB, and not each 64. That was not timed alone. The test of what the log waits behind allows 256 KiB, which parts of that size would exceed.
+
+## The whole cluster
+
+`keeping.py --seconds 16` ran on a quiet 32-core machine, on tmpfs, three times for each program in turn. No run had a violation. "After" synced each 256 KiB.
+
+| At 461,000 a second | Before | After |
+|---|---|---|
+| Cores, with no history | 5.27, 5.56, 5.51 | 5.19, 5.56, 5.16 |
+| Cores, with it | 12.2, 12.5, 12.4 | 9.9, 11.0, 11.4 |
+| So history costs | 132%, 125%, 125% | **91%, 98%, 120%** |
+| Cores of the threads that compact | 6.2, 5.7, 6.2 | 4.4, 4.8, 5.0 |
+| GiB of packs that they had written by the end | 3.7, 3.1, 3.6 | 5.1, 5.0, 4.9 |
+| GiB of segments that were left | 5.8, 7.5, 6.4 | 4.1, 4.1, 4.2 |
+| Append p99, ms | 8.5, 13.6, 9.0 | 8.0, 8.7, 11.8 |
+| Cores that the host withheld | 0, 0.9, 0.1 | 0, 0.1, 0.5 |
+
+The old program fell behind, so the third row flatters it. For each byte of packs, its threads took 1.9 times as long. The new one ended with the same backlog each time, which is about the six seconds that a segment waits.
+The 9.9 cores that began this were probably not a steady state either.
+
+## Other loads
+
+Each is a real folder, on one thread, as the median of three or five. Random bytes are compacted only for their padding, so at a light load.
+
+| Folder | ns for each entry | Bytes that it keeps | ms to read all shards | A warm shard | The coldest |
+|---|---|---|---|---|---|
+| The main job | 1,794 → 1,011 | 68.9 → 70.2 | 783 → 751 | 47 → 39 | 37 → 25 |
+| The same on ext4 | 2,206 → 1,198 | | | | |
+| 3,000 a second | 3,423 → 1,924 | 75.3 → 76.3 | | | |
+| 600,000 a second | 1,371 → 824 | 66.8 → 67.8 | | | |
+| 4 shards | 1,354 → 734 | 61.7 → 60.6 | 365 → 356 | | 75 → 74 |
+| 30,000 shards | 2,386 → 1,387 | 73.1 → 74.8 | 654 → 612 | 42 → 24 | 3.6 → 3.3 |
+| Entries of 64 bytes | 1,111 → 596 | 43.3 → 45.1 | **188 → 244** | 11.4 → 10.8 | 18 → 12 |
+| Entries of 10,000 bytes | 46,761 → 28,308 | 1,113 → 1,095 | 496 → 500 | 10.8 → 11.0 | 4.0 → 3.7 |
+| Random bytes, 10,000 a second | 2,756 → 1,832 | 221 → 222 | 39 → 42 | 2.3 → 2.1 | 2.6 → 1.8 |
+| Kafka's Java producer, 100,000 a second | 1,315 → 824 | 53.2 → 53.1 | | | |
+| Three regions, 10 a second, one run | 112,000 → 84,000 | 132 → 135 | | | |
+
+Reads are the store's CPU time. Narrow ones gained because they now put together only the chunks that they want, which by itself took the coldest shard from 42 to 33.
+**Wide reads of the entries of 64 bytes lost 30 ns an entry.** Those are over half random. zstd takes 15 ns longer to decompress them at the new level, and the new checksum is probably most of the rest.
 
 ## The codecs
 
@@ -66,7 +107,8 @@ Every row that is much cheaper keeps over a quarter more of two payloads in four
 
 ## What stands in the way
 
-**zstd alone takes 470 of the 540 ns that the goal allows,** on each replica, at any setting that keeps the disks within a quarter. Only the last row above gets under that, by dividing it by three.
+**zstd alone takes 470 ns, and the goal allows 320 for everything.** That holds for each setting that keeps the disks within a quarter for every payload. Moving bytes would be cheap enough, and keeps 1.7 to 2.8 times as much.
+So no work on one node's code can reach the goal. Compressing once for each region would still leave about 500 ns, by the first table, if receivers' work were a quarter of the sender's. Once for the cluster would be near it.
 
 ## What it costs, and what it touches
 
@@ -84,4 +126,5 @@ The test stays as it was. Such a byte is now mended from P alone, in whichever s
 ## Wrong guesses
 
 - That bundling was the largest cost after zstd, as its code suggests. At this load most records are too large to be bundled.
-- That a faster level would be much faster. Below -3 it gains nothing, since building Huffman and FSE tables for each frame costs the same, and there are more literals to code.
+- That a faster level would be much faster. On JSON it gains nothing below -3, since each frame's Huffman and FSE tables cost the same, and there are more literals to code.
+- That the busy machine was 1.7 times slower than a quiet one, since compaction took 1.85 µs here, and 9.9 cores implied 1.1. On the quiet one it took about 2.
