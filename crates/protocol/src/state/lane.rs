@@ -285,8 +285,12 @@ impl LaneState {
     pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
         self.generation_history.extend(record.position());
         self.entry_times.record(record.stream_state());
-        for change in Change::all_in(record) {
-            let change = change?;
+        let changes: Vec<_> = Change::all_in(record).collect::<Result<_, _>>()?;
+        self.dedup.prefetch(changes.iter().filter_map(|change| match change {
+            Change::RecordOutcome(outcome) => Some(outcome),
+            _ => None,
+        }));
+        for change in changes {
             self.remember_for_undo(&change);
             match change {
                 Change::FollowsFurther(lane, count) => self.commits.raise_by(lane, count),

@@ -24,6 +24,7 @@ mod lane;
 pub(crate) mod legacy;
 mod name_owners;
 mod numberings;
+mod open_rows;
 mod paged_map;
 mod paged_queue;
 mod producers;

@@ -1,6 +1,6 @@
 //! A table that is cheap to clone, encode and decode, however many rows clients have put in it.
 //!
-//! A row is either *open* or *closed*. The few that changed last are open: decoded, in a hash table. All the others are
+//! A row is either *open* or *closed*. The few that changed last are open: decoded, in [a queue](OpenRows). All the others are
 //! closed: they stay encoded, sorted, in immutable pages of a few KiB. A clone, a checkpoint and a catch-up share those
 //! pages and never look inside. To open or close a row replaces one page. See journal/200.
 //!
@@ -12,7 +12,7 @@
 //! page    (key  weight  length  row)…
 //! ```
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::Hash;
 use std::ops::{Deref, Range};
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use sennit_wire::{Decoder, Encoder, Malformed, Schema, Wire, take_number, take_slice};
 
 use super::legacy::{self, PAGED_SINCE, Paged};
-use super::seeded_map::SeededMap;
+use super::open_rows::OpenRows;
 
 /// A page ends with the row that gives it this size, and is divided once it has grown to twice as much.
 const PAGE_BYTES: usize = 3 << 10;
@@ -38,6 +38,9 @@ const MAX_BUSY_ROW_WEIGHT: usize = 4 * ROW_WEIGHT;
 /// The extra room loses one unit of weight in so many uses. It is steady when about one use in 300 opens a row.
 const FADING_USES: usize = 16;
 
+/// How far ahead a checkpoint asks for rows' items.
+const PREFETCHED_ROWS: usize = 8;
+
 /// Only a checksum stands between a page and its reader, as with a record's changes.
 pub const SOUND: &str = "a replica writes only valid pages";
 
@@ -50,14 +53,16 @@ pub trait Row: Wire + Clone {
 
     /// How many items it takes to encode or clone it.
     fn weight(&self) -> usize;
+
+    /// Asks the processor for the items that it keeps elsewhere.
+    fn prefetch(&self) {}
 }
 
 #[derive(Clone)]
 pub struct PagedMap<K, V> {
     len: usize,
-    open: SeededMap<K, V>,
-    /// The open rows' keys, in the order that they will be closed.
-    order: VecDeque<K>,
+    /// In the order that they will be closed.
+    open: OpenRows<K, V>,
     open_weight: usize,
     /// The weight that has been closed ahead of [`Row::CLOSING_RATE`].
     closing_debt: usize,
@@ -86,8 +91,8 @@ impl<V> Deref for Found<'_, V> {
 
 impl<K, V> Default for PagedMap<K, V> {
     fn default() -> Self {
-        let (open, order, pages) = Default::default();
-        Self { len: 0, open, order, open_weight: 0, closing_debt: 0, busy_credit: 0, pages }
+        let (open, pages) = Default::default();
+        Self { len: 0, open, open_weight: 0, closing_debt: 0, busy_credit: 0, pages }
     }
 }
 
@@ -105,7 +110,10 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
 
     /// Brings open rows into the cache. These misses overlap, where those of one update after another would not.
     pub fn prefetch(&self, keys: impl Iterator<Item = K>) {
-        keys.filter_map(|key| self.open.get(&key)).for_each(sennit_wire::prefetch);
+        for row in keys.filter_map(|key| self.open.get(&key)) {
+            sennit_wire::prefetch(row);
+            row.prefetch();
+        }
     }
 
     /// Changes a row. If there is none it is made from `blank`, if that is given.
@@ -117,8 +125,7 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
                     return;
                 };
                 self.open_weight += ROW_WEIGHT + row.weight();
-                self.order.push_back(key);
-                self.open.entry(key).or_insert(row)
+                self.open.push_back(key, row)
             }
         };
         self.open_weight -= row.weight();
@@ -132,9 +139,8 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         self.busy_credit = self.busy_credit.saturating_sub(1).min(usual * (V::BUSY_FACTOR - 1) * FADING_USES);
         let weight = usual + self.busy_credit / FADING_USES;
         self.closing_debt = self.closing_debt.saturating_sub(V::CLOSING_RATE);
-        while self.open_weight > weight && self.order.len() > 1 && self.closing_debt < V::CLOSING_RATE {
-            let key = self.order.pop_front().expect("there are several");
-            let row = self.open.remove(&key).expect("only open rows are in the order");
+        while self.open_weight > weight && self.open.len() > 1 && self.closing_debt < V::CLOSING_RATE {
+            let (key, row) = self.open.pop_front().expect("there are several");
             self.open_weight -= ROW_WEIGHT + row.weight();
             self.closing_debt += ROW_WEIGHT + row.weight();
             let mut closed = Encoder::default();
@@ -152,7 +158,7 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
     pub fn has_at_least(&self, count: usize, first: K, last: K) -> bool {
         let from = self.page_for(&first).map_or(first, |(from, _)| *from);
         let closed = self.pages.range(from..).flat_map(|(_, page)| rows::<K>(page)).map(|row| row.key);
-        let keys = closed.take_while(|key| *key <= last).chain(self.order.iter().copied());
+        let keys = closed.take_while(|key| *key <= last).chain(self.open.iter().map(|(key, _)| *key));
         keys.filter(|key| (first..=last).contains(key)).take(count).count() == count
     }
 
@@ -179,18 +185,19 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
 
     /// Changes or removes many rows in one pass over the pages. `edit` returns whether the row stays.
     pub fn edit_many<T>(&mut self, mut edits: Vec<(K, T)>, edit: impl Fn(&mut V, &T) -> bool) {
+        let mut removed = Vec::new();
         edits.retain(|(key, how)| {
             let Some(row) = self.open.get_mut(key) else { return true };
             self.open_weight -= ROW_WEIGHT + row.weight();
             if edit(row, how) {
                 self.open_weight += ROW_WEIGHT + row.weight();
             } else {
-                self.open.remove(key);
+                removed.push(*key);
                 self.len -= 1;
             }
             false
         });
-        self.order.retain(|key| self.open.contains_key(key));
+        self.open.remove_all(removed);
         edits.sort_unstable_by_key(|(key, _)| *key);
         let (mut edits, mut pages) = (edits.into_iter().peekable(), PageWriter::default());
         for page in self.pages.values() {
@@ -247,11 +254,11 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
     /// Visits every row in the order of the keys: an open one as it is, and a closed one with its page.
     fn visit(&self, mut visitor: impl FnMut(K, Result<&V, (&Closed<K>, &Bytes)>)) {
         let mut open: Vec<_> = self.open.iter().collect();
-        open.sort_unstable_by_key(|(key, _)| **key);
+        open.sort_unstable_by_key(|(key, _)| *key);
         let mut open = open.into_iter().peekable();
         for page in self.pages.values() {
             for closed in rows(page) {
-                while let Some((key, row)) = open.next_if(|(key, _)| **key < closed.key) {
+                while let Some((key, row)) = open.next_if(|(key, _)| *key < closed.key) {
                     visitor(*key, Ok(row));
                 }
                 visitor(closed.key, Err((&closed, page)));
@@ -301,11 +308,12 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Paged for PagedMap<K, V> {
 
     fn encode_pages(&self, out: &mut Encoder) {
         out.varint(self.len as u64);
-        out.varint(self.order.len() as u64);
-        // Looking them all up first lets the cache misses overlap.
-        let rows = Vec::from_iter(self.order.iter().map(|key| &self.open[key]));
-        for (key, row) in self.order.iter().zip(rows) {
-            key.encode(out);
+        out.varint(self.open.len() as u64);
+        let mut ahead = self.open.iter().skip(PREFETCHED_ROWS);
+        for row in self.open.iter() {
+            if let Some((_, later)) = ahead.next() {
+                later.prefetch();
+            }
             row.encode(out);
         }
         self.pages.encode(out);
@@ -317,7 +325,6 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Paged for PagedMap<K, V> {
         let open_weight: usize = open.iter().map(|(_, row)| ROW_WEIGHT + row.weight()).sum();
         Ok(Self {
             len,
-            order: open.iter().map(|(key, _)| *key).collect(),
             open_weight,
             closing_debt: 0,
             // Or else the first change would close all the busy rows at once.
@@ -443,7 +450,7 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(keys);
         let mut opened = 0;
         for key in (0..uses).map(|_| random.u64(..keys)) {
-            opened += usize::from(!table.open.contains_key(&key));
+            opened += usize::from(table.open.get(&key).is_none());
             table.update(key, Some(Vec::new()), |_| {});
             table.close_beyond(MAX_OPEN_WEIGHT);
         }
@@ -502,7 +509,7 @@ mod tests {
             assert_eq!(paged.to_bytes(), plain.to_bytes());
             assert_eq!(
                 paged.open_weight,
-                paged.open.values().map(|row| ROW_WEIGHT + row.len()).sum::<usize>()
+                paged.open.iter().map(|(_, row)| ROW_WEIGHT + row.len()).sum::<usize>()
             );
         }
     }

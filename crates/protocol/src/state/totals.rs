@@ -130,6 +130,7 @@ impl Totals {
     pub fn apply(&mut self, origin: Origin, Tally { through, shards }: Tally) {
         let stream = self.0.entry(origin).or_default();
         stream.through.raise(through);
+        stream.shards.prefetch(shards.keys().copied());
         for (shard, total) in shards {
             stream.update(shard, |row| row.raise(total));
         }

@@ -146,6 +146,15 @@ impl Row for WriterReceipts {
     fn weight(&self) -> usize {
         self.batches.kept.len() + self.atomics.kept.len()
     }
+
+    fn prefetch(&self) {
+        self.batches
+            .kept
+            .front()
+            .into_iter()
+            .chain(self.atomics.kept.front())
+            .for_each(sennit_wire::prefetch);
+    }
 }
 
 impl Row for NamedWriterState {
@@ -282,6 +291,11 @@ impl DedupTable {
         self.names.update(name, None, |named| batched_through = std::mem::take(&mut named.batched_through));
         self.names.close_beyond(MAX_OPEN_WEIGHT);
         batched_through
+    }
+
+    /// Brings into the cache the rows that these are about to be recorded in.
+    pub fn prefetch<'a>(&self, outcomes: impl Iterator<Item = &'a AppendOutcome>) {
+        self.writers.prefetch(outcomes.map(|it| (it.principal, it.id.writer)));
     }
 
     pub fn record(&mut self, outcome: &AppendOutcome, remembered: usize) {
