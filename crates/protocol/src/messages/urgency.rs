@@ -11,7 +11,7 @@ pub enum Urgency {
     /// Copies, pulls and reports.
     Background,
     /// What goes into a draft: appends, epochs and the steps of agreement but the last.
-    /// Also a poll's requests, since thousands of those would each cause a round.
+    /// Also pings, and the requests of polls and tails, since thousands of clients would each cause a round.
     Append,
     /// Replication and its acks, an agreement's last step, other reads, finished writes, and all that is rare.
     Urgent,
@@ -22,7 +22,13 @@ impl Input {
         match self {
             Input::Peer { message, .. } => message.message.urgency(),
             Input::Request {
-                request: Request::Append(_) | Request::AdvanceClock { .. } | Request::End { .. },
+                request:
+                    Request::Append(_)
+                    | Request::AdvanceClock { .. }
+                    | Request::End { .. }
+                    | Request::Ping { .. }
+                    | Request::Subscribe(_)
+                    | Request::Cancel { .. },
                 ..
             } => Urgency::Append,
             Input::Request { request: Request::Read(read), .. }
