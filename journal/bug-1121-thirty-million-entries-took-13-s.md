@@ -1,10 +1,10 @@
 # BUG-1121: a backlog of 30 million took 13 s to read
 
-2027-01-02. Severity: medium. Status: open.
+2027-01-02. Severity: medium. Status: **partly fixed**.
 
 **Kind.** Slow heals.
 
-**What happens.** A backlog of 31 million entries was readable 13 s after a heal, not 5, on 27 shared four-core servers a region. On one large machine, 30 million take 5 to 6 s.
+**What happens.** A backlog of 31 million entries was readable 13 s after a heal, not 5, on 27 shared four-core servers a region. On nine a region under live load, 23 million take about 20 s, where a bare copy of the bytes takes 15. On one large machine, 30 million take 5 to 6 s.
 
 **How to avoid it.** Allow for it. Local appends and reads go on meanwhile.
 
@@ -27,3 +27,5 @@ Let the split last 54 s, and give the load a `curve` that is at a twentieth exce
 
 **What is left.** Shipping has been rebuilt since those runs of 0.4.0. [On separate machines](470-the-full-load-on-separate-machines.md#the-last-series) it reads about half as fast as it does with no pacer, and those machines could not meet 5 s either way.
 A delay that lasts a second passes for a queue, and a backlog then gets a quarter of the spare bandwidth. [Two cures were tried](481-a-delay-that-is-not-our-queue.md).
+
+**On separate machines** the main cause was that a few nodes had most of the sending ([930](930-where-a-heal-waits.md)). A backlog now [moves to an idle holder](931-a-backlog-moves-to-an-idle-holder.md), which `a_backlog_leaves_a_source_whose_card_is_slow` and mutant 1121 test.

@@ -14,6 +14,8 @@ The link was busy for 19.9 s, against a limit of 24, and all 1,600 entries arriv
 **Cause.** Within a millisecond of its start, the node got the pongs for its previous process's pings. `handle_advert` in `context/paths.rs` subtracts the ping's time from its own, though a new process has a new clock.
 `Inflow::new` scales the first window by that round trip, and credit is never taken back. The pongs and grants are in the trace. The round trip, about 16 s, is inferred from the grants' sizes.
 
-**Remedy.** Not tried: ignore a pong that answers no ping of this process.
+**Remedy.** [A patch](bug-4840.patch) ignores the time of a pong that answers no ping of this process. That also ends the opposite case, in which a ping seems to be from the future, and the round trip stays at zero.
+With it, the link of that script was busy for 18.7 to 20.1 s in 22 seeds, against 18.7 to 21.9 without. But seed 4 failed, with 25.1 s, so it is not in use. There the backlog had crossed after 18.8 s.
+A restarted node had changed its path, and changed it again at 25 s, so that last use of the link was probably a probe. Such a detour gains nothing, and should be mended first, by probing the direct path beside the others.
 
 **Test.** Only that seed, under that salt.

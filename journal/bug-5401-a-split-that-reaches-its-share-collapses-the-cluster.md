@@ -1,6 +1,6 @@
 # BUG-5401: a split that reaches its share collapses the cluster
 
-2027-01-10. Severity: high. Status: fixed. It has not run on separate machines since.
+2027-01-10. Severity: high. Status: fixed. [On 27 servers](930-where-a-heal-waits.md#a-split-of-four-times-a-share), a split of four times a share then healed in 17 s, with no move for it.
 
 **How it showed.** An independent test of faults on 27 servers. In a split of 60 s, a node showed `DISK FULL` with 20 GB free. The run ended with 6,814 changes of head and 269 million appends refused, and stayed so until the load stopped. A lag of 10 s began it too.
 
