@@ -54,6 +54,7 @@ pub struct OffsetNumberings {
     /// Whether the region's numbered shards are numbered apart from other regions'. An older region's readers hold offsets from 0.
     pub has_shards_apart: bool,
     /// The same for the topics that are not [apart in every region](TopicDefinition::is_numbered_apart).
+    #[wire(since = 9)]
     pub has_topics_apart: bool,
 }
 
