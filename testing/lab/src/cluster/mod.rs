@@ -24,6 +24,7 @@ mod process;
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -214,6 +215,12 @@ impl LocalCluster {
             let (name, region) = (name.clone(), region.into());
             let (process, disk_faults) = Default::default();
             let node = Arc::new(Node { name, region, address, folder, process, disk_faults });
+            if let Some(parent) = &self.plan.first_region_dir
+                && node.region == self.plan.regions[0]
+            {
+                let data = parent.join(&node.name);
+                fs::create_dir(&data).and_then(|()| symlink(&data, node.data())).at(&data)?;
+            }
             node.change_disk_faults(|faults| *faults = self.healthy_disk())?;
             self.nodes.lock().unwrap().push(node.clone());
             Ok(node)

@@ -21,6 +21,8 @@ pub struct Plan {
     /// The `sennit` program.
     pub binary: PathBuf,
     pub dir: PathBuf,
+    /// Where a new cluster's first region keeps its data, if not in `dir`.
+    pub first_region_dir: Option<PathBuf>,
     pub regions: Vec<String>,
     /// In each region.
     pub nodes: usize,
@@ -71,6 +73,7 @@ impl Plan {
         Self {
             binary: binary.into(),
             dir: dir.into(),
+            first_region_dir: None,
             regions: ["east", "central", "far"].map(String::from).into(),
             nodes: 4,
             spare_links: 2,

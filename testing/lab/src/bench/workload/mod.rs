@@ -71,6 +71,8 @@ pub struct ClusterShape {
     pub tls: bool,
     /// The data goes in a new folder inside this one. By default, the system's temporary folder.
     pub dir: Option<PathBuf>,
+    /// The first region's data goes in a new folder inside this one, so that it can have a disk to itself.
+    pub first_region_dir: Option<PathBuf>,
     /// Added to every node's config: `threads`, `[storage]`, `[tuning]`.
     pub node: toml::Table,
     /// Every region's `retain_age`, `retain_bytes` and `bucket`.
@@ -119,6 +121,7 @@ impl Workload {
             node: node_config,
             settings,
             dir: _,
+            first_region_dir: _,
         } = self.cluster.clone();
         let random = self.chaos.iter().flat_map(|chaos| chaos.faults.iter().copied());
         let isolates =
@@ -218,6 +221,7 @@ impl Default for ClusterShape {
             tls,
             settings,
             dir: None,
+            first_region_dir: None,
             node,
         }
     }
