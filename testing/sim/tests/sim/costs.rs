@@ -106,19 +106,22 @@ fn an_atomic_append_is_answered_in_the_interval_of_its_last_commit() {
     let (region, interval) = (world.regions()[0], world.shape().tuning.round);
     let (crowd, process) = ([(); 8].map(|()| world.new_session(region)), world.new_process(region));
     let (session, mut times) = (process.client().session(), Vec::new());
-    for _ in 0..11 {
-        let (session, began) = (session.clone(), world.now());
+    // Each begins a sixteenth of an interval later in its phase than the last.
+    for _ in 0..16 {
+        let (session, began, mut time) = (session.clone(), world.now(), None);
         let append =
             world.spawn(&process, async move { session.append_atomic([0, 1, 2], "entry").await.unwrap() });
-        while !append.is_ready() {
+        while world.now() - began < 5 * interval + interval / 16 {
             world.append(crowd[random.usize(..crowd.len())], &[random.u32(..SHARDS)]);
             world.run_for(Duration::from_micros(50));
+            time = time.or(append.is_ready().then(|| world.now() - began));
         }
-        times.push(world.now() - began);
+        times.push(time.expect("it is answered within five intervals"));
     }
     times.sort_unstable();
     println!("{times:?}");
-    assert!(times[5] < interval * 13 / 4, "{times:?}");
+    // The median is 11.5 ms, and 13.7 if the last step waits for the turn.
+    assert!(times[8] < interval * 25 / 8, "{times:?}");
     world.finish();
 }
 
