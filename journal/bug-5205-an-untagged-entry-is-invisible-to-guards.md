@@ -26,7 +26,7 @@ A batch waits only for a reservation in its own region. If that reservation's co
 **Cost.** After a failover, each guard in flight on a topic is stale once if its shard has an entry that it has not read. An untagged atomic append to a guarded shard costs what a tagged one does, and each coordinator's first costs another round. Such an entry may name 256 keys.
 
 A development build on four shared cores took 300,000 entries of 100 bytes from Python, each with a key of its own, on a plain shard and a guarded one of the same lane, in turn. The machine was busy, and more so in the last two rounds.
-The first two suggest 2 to 3 µs more for each entry in that build. No release build has been timed.
+The first two suggest 2 to 3 µs more for each entry in that build. An optimised build takes [under 0.8 µs for a key](960-where-the-fleets-time-goes.md#what-three-recent-fixes-cost).
 
 | Nodes' CPU for each entry | 1 | 2 | 3 | 4 |
 |---|---|---|---|---|

@@ -18,6 +18,6 @@
 
 **Not chosen.** One queue for a session would let a dead lane hold up all of its shards (BUG-3307). A queue for each lane does not survive a raise or a split. Copying a waiting entry into the machine would end the backpressure.
 
-**Cost.** One atomic load while nobody waits; it was not timed. Tasks that share a session and a shard go one at a time while any waits. A Rust future that has waited, and is then neither polled nor dropped, holds up its session's later entries for that shard. Calls that queue before their topic's first lookup share one queue until it empties.
+**Cost.** One atomic load while nobody waits, which [does not show](960-where-the-fleets-time-goes.md#what-three-recent-fixes-cost) in a benchmark. Tasks that share a session and a shard go one at a time while any waits. A Rust future that has waited, and is then neither polled nor dropped, holds up its session's later entries for that shard. Calls that queue before their topic's first lookup share one queue until it empties.
 
 **Test.** `appends_that_wait_keep_the_order_of_their_calls` in the processes' tests, `test_sharing.py`, and [`sdk/asyncio_appends_in_flight_change_places.py`](../testing/reproductions/sdk/asyncio_appends_in_flight_change_places.py).
