@@ -6,7 +6,7 @@ To repeat: `testing/scenes/keeping.py`. The two smaller programs are in the comm
 **The problem.** At 461,000 JSON entries a second, nine nodes took 9.9 cores if they kept their history, and 5.3 if retention took it at once ([885](885-what-appends-wait-behind.md) has the same at half the rate).
 The goal was a quarter more, which allows 320 ns for each entry on each replica, with disks at most a quarter larger.
 
-**The answer.** Compaction takes about 43% less CPU, for 2% more disk. History still costs about twice the cores. It had cost more than we thought.
+**The answer.** Compaction takes about 43% less CPU, for 2% more disk. History still costs 60 to 120% more cores. It had cost more than we thought.
 
 ## Where the time went
 
@@ -56,6 +56,16 @@ A pack is also synced each 128 KiB, and not each 64. That was not timed alone. T
 
 The old program fell behind, so the third row flatters it. For each byte of packs, its threads took 1.9 times as long. The new one ended with the same backlog each time, which is about the six seconds that a segment waits.
 The 9.9 cores that began this were probably not a steady state either.
+
+The final code ran in the same way with all nine nodes on one ext4 disk, and with nothing withheld. The old program was behind here too, and far behind in its third run.
+
+| At 200,000 a second, on a disk | Before | After |
+|---|---|---|
+| Cores, with no history | 4.86, 5.29, 4.94 | 4.90, 5.20, 4.58 |
+| Cores, with it | 9.53, 9.54, 7.44 | 8.55, 8.23, 8.10 |
+| So history costs | 96%, 80%, 51% | **74%, 58%, 77%** |
+| GiB of packs that they had written by the end | 1.8, 1.6, 1.2 | 2.1, 2.2, 2.1 |
+| Append p99, ms. With no history it is 10 to 11. | 14.2, 18.3, 127 | 17.3, 15.2, 16.5 |
 
 ## Other loads
 
