@@ -55,6 +55,7 @@ pub struct OffsetNumberings {
     pub has_shards_apart: bool,
     /// The same for the topics that are not [apart in every region](TopicDefinition::is_numbered_apart).
     #[wire(since = 9)]
+    #[wire(since = 9)]
     pub has_topics_apart: bool,
 }
 

@@ -289,7 +289,7 @@ pub(crate) struct ClusterMap {
     /// The node that Kafka's clients are told leads each lane, indexed by lane. It is empty if no node has that port.
     #[wire(since = 9)]
     pub brokers: Vec<NodeId>,
-    /// Like `has_shards_apart`, for the topics from before format 8.
+    /// Like `has_shards_apart`, for the topics that are not numbered apart in every region.
     #[wire(since = 9)]
     pub has_topics_apart: bool,
 }
