@@ -90,6 +90,8 @@ Older entries use earlier words:
 | 281 | [One rule ejects a very slow node, and only bytes move load](281-one-rule-ejects-a-slow-node.md) | In use |
 | 370 | [Timeouts stretch while most nodes wait for a core](370-timeouts-stretch-in-a-starved-region.md) | In use |
 | 372 | [A hot lane stays, and the others make room](372-a-hot-lane-stays.md) | In use |
+| 950 | [Why placement never rested](950-why-placement-never-rested.md) | Measured |
+| 951 | [Placement has a budget, and weights are only for a few weak nodes](951-placement-has-a-budget.md) | In use |
 
 ## Shipping between regions
 
@@ -110,6 +112,8 @@ Older entries use earlier words:
 | 23 | [Each region leaves disk space for the other regions' backlogs](23-room-for-the-others.md) | In use |
 | 740 | [Room for control records, and for the smallest region](740-room-for-control-and-for-the-smallest-region.md) | In use |
 | 220 | [A region is drained before it is retired](220-a-region-is-drained-before-it-is-retired.md) | In use |
+| 930 | [Where a heal waits](930-where-a-heal-waits.md) | Measured |
+| 931 | [A backlog moves to an idle holder](931-a-backlog-moves-to-an-idle-holder.md) | In use |
 
 ## Overload, threads and the network
 
@@ -170,6 +174,12 @@ Older entries use earlier words:
 | 783 | [Overload in the seeds](783-overload-in-the-seeds.md) | In use |
 | 891 | [Overload was compared with another mix's peak](891-overload-keeps-its-mix.md) | In use |
 | 663 | [Larger drafts, and prefetching at the head](663-larger-drafts-and-prefetching-at-the-head.md) | Not kept |
+| 960 | [Where the fleets' time goes](960-where-the-fleets-time-goes.md) | Measured |
+| 961 | [An agreement's last step goes at once](961-the-last-step-goes-at-once.md) | In use |
+| 962 | [A checkpoint stalls less](962-a-checkpoint-stalls-less.md) | In use |
+| 963 | [Fewer wake-ups for the fleets](963-fewer-wake-ups-for-the-fleets.md) | In part |
+| 970 | [Where the time goes before the speed work](970-where-the-time-goes-before-the-speed-work.md) | Measured |
+| 971 | [The engine's thread keeps its rule](971-the-engines-thread-keeps-its-rule.md) | Not kept |
 
 ## Reading
 
@@ -206,6 +216,7 @@ Older entries use earlier words:
 | 102 | [Packs are blocks of one stream, sorted by shard and compressed](102-packs.md) | In use |
 | 103 | [A segment is compacted only where that pays](103-compact-only-where-it-pays.md) | In use |
 | 885 | [What compaction costs, and what appends wait behind](885-what-appends-wait-behind.md) | In use |
+| 940 | [What it costs to keep history](940-what-keeping-history-costs.md) | In use |
 | 98 | [The range map is what the disks report, and only deletion needs agreement](98-the-range-map-is-what-disks-report.md) | In use |
 | 75 | [A record is lost only when every possible holder says that it lacks it](75-when-a-record-is-lost.md) | In use |
 | 222 | [What a review changed in the first fixes of the lasting stalls](222-finishing-the-fixes-of-lasting-stalls.md) | A review |
@@ -296,6 +307,7 @@ Older entries use earlier words:
 | 822 | [Which of Kafka's configs and requests are accepted](822-which-kafka-configs-are-accepted.md) | In use |
 | 610 | [One copy of an atomic entry is primary](610-one-copy-of-an-atomic-entry-is-primary.md) | In use |
 | 630 | [A state machine declares which regions make its updates](630-a-state-machine-declares-its-regions.md) | In use |
+| 980 | [A leader that lasts](980-a-leader-that-lasts.md) | In use |
 
 ## Security
 
@@ -394,6 +406,7 @@ Older entries use earlier words:
 | 911 | [New seeds, and a new salt](911-new-seeds-and-a-new-salt.md) | A record |
 | 920 | [Independent tests of 0.7.0, and of the first fixes after it](920-independent-tests-of-the-first-fixes.md) | A review |
 | 921 | [What the first fixes after 0.7.0 cost](921-what-the-first-fixes-cost.md) | Measured |
+| 985 | [The leads of wrong answers](985-the-leads-of-wrong-answers.md) | A review |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |
 | 850 | [An independent test of ledgers over HTTP, erasure, compressed fetches and quotas](850-testing-ledgers-erasure-and-quotas.md) | A review |
 
