@@ -702,7 +702,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [5509](bug-5509-large-appends-flood-a-region-with-resends.md) | high | **open** | Large appends flood a region with resends |
 | [5510](bug-5510-distant-kafka-clients-evict-each-others-logins.md) | high | **open** | Distant Kafka clients evict each other's logins |
 | [5601](bug-5601-go-and-java-stay-on-a-cut-off-node.md) | high | **open** | Go and Java stay on a cut-off node |
-| [5602](bug-5602-a-quota-stops-a-go-or-java-group.md) | high | **open** | A quota stops a Go or Java group |
+| [5602](bug-5602-a-quota-stops-a-go-or-java-group.md) | high | fixed | A quota stops a Go or Java group |
 | [5603](bug-5603-a-go-or-java-group-does-nothing-behind-a-balancer.md) | high | **open** | A Go or Java group does nothing behind a balancer |
 | [5604](bug-5604-a-shared-session-outgrows-its-url.md) | high | **open** | A shared session outgrows its URL |
 | [5605](bug-5605-a-go-or-java-client-is-stranded-by-one-node.md) | high | **open** | A Go or Java client is stranded by one node |

@@ -218,7 +218,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [5509](bug-5509-large-appends-flood-a-region-with-resends.md) | high | Large appends flood a region with resends |
 | [5510](bug-5510-distant-kafka-clients-evict-each-others-logins.md) | high | Distant Kafka clients evict each other's logins |
 | [5601](bug-5601-go-and-java-stay-on-a-cut-off-node.md) | high | Go and Java stay on a cut-off node |
-| [5602](bug-5602-a-quota-stops-a-go-or-java-group.md) | high | A quota stops a Go or Java group |
 | [5603](bug-5603-a-go-or-java-group-does-nothing-behind-a-balancer.md) | high | A Go or Java group does nothing behind a balancer |
 | [5604](bug-5604-a-shared-session-outgrows-its-url.md) | high | A shared session outgrows its URL |
 | [5605](bug-5605-a-go-or-java-client-is-stranded-by-one-node.md) | high | A Go or Java client is stranded by one node |
