@@ -64,7 +64,7 @@ class DiskCluster(NodeCluster):
         return self
 
     def restore(
-        self, name: str, source: str = "east", regions: Mapping[str, int] | None = None, flags: Sequence[object] = ()
+        self, name: str, source: str = "east", regions: Mapping[str, int] | None = None, flags: Sequence[object] = (), starts: bool = True
     ) -> Self | None:
         """Starts a new cluster from a region's bucket. None if the restore was refused."""
         new = type(self)(self.folder, name, regions or self.regions, self.config)
@@ -73,7 +73,8 @@ class DiskCluster(NodeCluster):
         say("restore ->", done.returncode, new.words.split("Copy cluster.toml")[0].strip())
         if done.returncode:
             return None
-        new.start(*new.ports)
+        if starts:
+            new.start(*new.ports)
         return new
 
     def prepare(self, node: str) -> dict[str, Any]:
