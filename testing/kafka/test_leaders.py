@@ -33,6 +33,8 @@ def test_a_leader_changes_only_when_its_node_stops(own_cluster):
     cluster.run("fault", "kill", leaver)
     poll_until(lambda: not any({nodes[leaver], -1} & set(leaders(it)) for it in others))
     second = leaders(others[0])
+    listed = AdminClient({"bootstrap.servers": cluster.brokers()[others[0]]}).list_topics(topic, PATIENCE_S).brokers
+    assert nodes[leaver] in listed, "BUG-6105"
     assert all(old in (new, nodes[leaver]) for old, new in zip(first, second, strict=True))
 
     cluster.run("fault", "restart", leaver)

@@ -99,7 +99,7 @@ pub async fn describe(caller: &Caller, asked: &Request) -> Result<MetadataRespon
         .with_topics(
             topics.map(|(name, listed)| brokers.describe_topic(name, listed)).chain(missing).collect(),
         )
-        .with_brokers(brokers.listed()))
+        .with_brokers(brokers.listed(caller.peer.software())))
 }
 
 /// The same as [`describe`] says of topics, a page at a time (KIP-966).
@@ -256,9 +256,12 @@ impl Brokers {
         self.up.iter().any(|it| it.node_id == broker)
     }
 
-    /// Those that are up, and the only leader even if it is not.
-    fn listed(self) -> Vec<MetadataResponseBroker> {
-        let is_named = |it: &MetadataResponseBroker| self.leaders == Leaders::One(it.node_id);
+    /// Those that are up, and the only leader even if it is not. librdkafka is given all, since it drops its connection to one
+    /// that is left out, and sends what that had to the new leader, even with `retries=0` (BUG-6105).
+    fn listed(self, software: Software) -> Vec<MetadataResponseBroker> {
+        let is_named = |it: &MetadataResponseBroker| {
+            software == Software::Librdkafka || self.leaders == Leaders::One(it.node_id)
+        };
         let lost = self.topology.lost_nodes().iter().filter_map(describe_broker).filter(is_named);
         self.up.iter().cloned().chain(lost).collect()
     }
