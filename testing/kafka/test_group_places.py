@@ -232,3 +232,18 @@ def test_a_deleted_topics_commit_keeps_no_group_out_of_an_earlier_region(cluster
     recreate(cluster, topic)
     send(far, topic, [3])
     assert numbers(cluster.bootstrap(), topic, 1, group=group) == [3]
+
+
+def test_a_group_that_two_regions_create_in_a_split_is_refused_lower_offsets(own_cluster):
+    """BUG-5880. East wins it with no move."""
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic(2)
+    send(far, topic, range(10), 2)
+    commit(east, "other", topic, {0: 0})
+    poll_until(lambda: committed(far, "other"))
+    cluster.run("fault", "split", "east", "far")
+    commit(far, "billing", topic, {0: FAR + 4})
+    commit(east, "billing", topic, {1: 2})
+    cluster.run("fault", "heal")
+    poll_until(lambda: committed(east, "billing") == {0: 4, 1: 2})
+    assert Connection(east).committed("billing", topic) == REFUSED

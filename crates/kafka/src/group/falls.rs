@@ -73,7 +73,7 @@ fn newest_commit_in(group: &Stored, region: Origin) -> Option<Version> {
     versions.filter(|it| it.origin == region).max()
 }
 
-/// What a region logs before it takes a group, unless that has a mark. It refuses, and any operator's word outranks it.
+/// What a region logs before it takes or creates a group, unless that has a mark. It refuses, and any operator's word outranks it.
 pub fn mark_of_a_move(state: &State, name: &str) -> Option<Record> {
     let hazard = Hazard::LowerOffsets;
     (!state.is_marked(name, hazard)).then(|| hazard.record(name.into(), Version::default(), false))
