@@ -17,9 +17,13 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// The last region has yet to be added. East has written ten entries.
 fn cluster(region_sizes: &[u16]) -> (World, Vec<AppendId>) {
-    let mut shape = Shape { trims_shards: true, ..Shape::of(region_sizes, 1, 3) };
+    cluster_of(Shape::of(region_sizes, 1, 3), region_sizes.len() - 1)
+}
+
+fn cluster_of(shape: Shape, founded: usize) -> (World, Vec<AppendId>) {
+    let mut shape = Shape { trims_shards: true, ..shape };
     (shape.storage.retain_age, shape.tuning.repair_after) = (Some(SECOND), 300 * SECOND);
-    let mut world = World::with_regions(region_sizes.len() - 1, shape, 1);
+    let mut world = World::with_regions(founded, shape, 1);
     world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
     world.regions().into_iter().for_each(|region| keep_all(&mut world, region));
     let entries = append(&mut world);
@@ -227,7 +231,10 @@ fn a_read_from_the_oldest_entry_of_a_new_region_fails_rather_than_leave_a_hole()
 /// BUG-5212. A caller may stop after any entry, and go on from a bookmark, which carries no check.
 #[test]
 fn a_hole_far_beyond_the_first_page_fails_a_read_before_its_first_entry() {
-    let (mut world, _) = cluster(&[3, 3, 3]);
+    let mut shape = Shape::of(&[3, 3, 3], 1, 3);
+    // So the shards share a cursor, as those of a reader with many cutoffs do.
+    shape.client.reader_bytes = shape.client.page_bytes / 2;
+    let (mut world, _) = cluster_of(shape, 2);
     let session = world.new_session(WEST);
     (0..400).for_each(|_| _ = world.append_sized(session, &[1], 4000));
     world.run_for(5 * SECOND);

@@ -97,6 +97,7 @@ fn a_group_that_is_given_a_readers_bookmark_keeps_to_its_time() {
     let bookmark = run(&mut world, &east, async move |client| {
         client.session().read([&own], Start::Time(past), Until::End).await.unwrap().bookmark()
     });
+    append(&mut world, &east, &topic, "here");
     append(&mut world, &west, &topic, "later");
     world.mend_all();
     world.run_for(3 * SECOND);
@@ -104,12 +105,16 @@ fn a_group_that_is_given_a_readers_bookmark_keeps_to_its_time() {
         let start = Start::Bookmark(bookmark);
         let options = GroupOptions { start: start.clone(), ..GroupOptions::default() };
         let mut member = client.session().join_group("billing", &topic, options).await.unwrap();
-        assert_eq!(member.next().await.unwrap().unwrap().data, "later");
+        for due in ["here", "later"] {
+            assert_eq!(member.next().await.unwrap().unwrap().data, due);
+        }
         member.leave().await;
         client.reset_group("billing", start).await.unwrap();
         let mut member =
             client.session().join_group("billing", &topic, GroupOptions::default()).await.unwrap();
-        assert_eq!(member.next().await.unwrap().unwrap().data, "later");
+        for due in ["here", "later"] {
+            assert_eq!(member.next().await.unwrap().unwrap().data, due);
+        }
     });
 }
 
