@@ -9,7 +9,7 @@
 **Fix.** The append is carried out at once, on a loan, and its answer waits for as long as the append would have. A token gets no loan once it is 30 s behind.
 
 - **HTTP** then answers 429 `throttled`. A held answer begins with a space each second, so that a client does not take the node for dead.
-- **Kafka's port** lends one connection 15 s. It then takes no further request, and closes after its answers. It does the same if held answers have stopped it from reading, since what is in the socket may be of any age.
+- **Kafka's port** lends one connection 15 s, or five requests (BUG-6124). It then takes no further request, and closes after its answers. It does the same if held answers have stopped it from reading, since what is in the socket may be of any age.
 - An HTTP append that has waited 1.5 s for another region gets `not_yet_here`, and its repeat passes at once.
 
 | Option | Why not |

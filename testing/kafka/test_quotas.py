@@ -110,3 +110,17 @@ def test_a_fetch_that_waits_for_its_quota_gets_no_record_that_was_trimmed_meanwh
         trimmed_at, (count, fetched_at) = time.monotonic(), fetch.result()
     assert answer.getvalue().endswith(struct.pack(">qh", 1, 0))
     assert count == 0 or fetched_at < trimmed_at + 0.5
+
+
+def test_an_answer_that_would_outlast_a_clients_patience_asks_for_a_pause_instead(secure: Cluster) -> None:
+    """BUG-6124. The client would have given up, and stored its record again."""
+    topic, delays = secure.create_topic(), []
+    login = limited_login(secure, topic, delays)
+    secure.run("token", "quota", topic, "--append", 10_000)
+    secure.wait_until_healthy()
+    producer = Producer(login)
+    for value in os.urandom(900_000), b"held":
+        delays.clear()
+        producer.produce(topic, value)
+        assert producer.flush(PATIENCE_S) == 0
+    assert 1 < max(delays) < 90

@@ -20,7 +20,7 @@ use crate::fair_lock::{FairGuard, FairLock, Flow};
 
 /// A token may save up what its quota allows in this long.
 const BURST: Duration = Duration::from_millis(500);
-/// A token that is this far behind its quota gets no more loans.
+/// A token that is this far behind its quota is usually lent no more.
 pub const MAX_CREDIT: Duration = Duration::from_secs(30);
 /// A wait is at least this long, so that a flood of small requests passes in batches.
 const MIN_SLEEP: Duration = Duration::from_millis(4);
@@ -158,14 +158,17 @@ impl Meter {
         self.quota(traffic).map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate as f64))
     }
 
-    /// Lets an append pass now, unless the token is [too far behind](MAX_CREDIT).
-    pub fn lend(&self, bytes: usize) -> Option<Loan> {
-        let gate = self.gate(Traffic::Appends)?;
-        let lent_before = gate.lent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
-        if gate.debt() + self.cost(Traffic::Appends, lent_before as usize) > MAX_CREDIT {
-            gate.lent_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
-            return None;
-        }
+    /// For how long the quota takes to pay for all the appends that have passed.
+    pub fn backlog(&self) -> Duration {
+        let lent =
+            |gate: &Gate| self.cost(Traffic::Appends, gate.lent_bytes.load(Ordering::Relaxed) as usize);
+        self.gate(Traffic::Appends).map_or(Duration::ZERO, |gate| gate.debt() + lent(gate))
+    }
+
+    /// Lets an append pass now, unless the token's backlog is beyond `credit`.
+    pub fn lend(&self, bytes: usize, credit: Duration) -> Option<Loan> {
+        let gate = self.gate(Traffic::Appends).filter(|_| self.backlog() <= credit)?;
+        gate.lent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
         Some(Loan { meter: self.clone(), bytes })
     }
 
@@ -263,13 +266,13 @@ mod tests {
     async fn a_caller_that_hangs_up_on_its_loans_gains_only_the_credit() {
         let meter = Meter::counting();
         meter.set_quota(Traffic::Appends, Some(1000));
-        let loans = Vec::from_iter(std::iter::from_fn(|| meter.lend(1000)));
+        let loans = Vec::from_iter(std::iter::from_fn(|| meter.lend(1000, MAX_CREDIT)));
         assert_eq!(loans.len(), 31);
         drop(loans);
-        assert!(meter.lend(1).is_none() && meter.bytes(Traffic::Appends) == 31_000);
+        assert!(meter.lend(1, MAX_CREDIT).is_none() && meter.bytes(Traffic::Appends) == 31_000);
         sleep(Duration::from_secs(1)).await;
         let began = Instant::now();
-        meter.lend(1).unwrap().repay().await;
+        meter.lend(1, MAX_CREDIT).unwrap().repay().await;
         assert_eq!(began.elapsed().as_secs(), 29);
     }
 

@@ -11,7 +11,7 @@ use axum::response::Response;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use hyper::body::{Frame, Incoming, SizeHint};
-use sennit_gateway::{Loan, Meter, Traffic};
+use sennit_gateway::{Loan, MAX_CREDIT, Meter, Traffic};
 use tokio::time::timeout;
 
 use crate::problem::Problem;
@@ -40,7 +40,7 @@ impl Metering {
         let append_bytes = (path.starts_with("/v1/append") || size.exact() != Some(0))
             .then(|| prepaid_bytes + request.uri().query().map_or(0, str::len));
         let loan = match append_bytes.filter(|bytes| !meter.try_admit(Traffic::Appends, *bytes)) {
-            Some(bytes) => match meter.lend(bytes) {
+            Some(bytes) => match meter.lend(bytes, MAX_CREDIT) {
                 None => return Err(request.into_body()),
                 loan => loan,
             },

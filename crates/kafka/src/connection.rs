@@ -318,7 +318,9 @@ async fn begin_requests(
                 caller.presence.begin_request(at, after_silence);
                 let answer = api::begin(caller, &mut fetcher, &mut streak, arrival).await?;
                 place.send(match admission {
-                    Admission::Lent(loan) => (arrears.hold(answer, permit, loan), no_permit()),
+                    Admission::Lent(debt) => {
+                        (arrears.hold(caller.meter(), answer, permit, debt), no_permit())
+                    }
                     _ => (answer, permit),
                 })
             }
