@@ -142,3 +142,40 @@ fn a_slow_clock_hides_nothing_that_follows_the_opening_of_a_read_from_a_past_tim
         assert_eq!(rest(&mut reader).await, ["near", "far"]);
     });
 }
+
+/// BUG-6121. By then the clock has passed the time, so no page shows that it was slow.
+fn go_on_much_later_than_an_append_in(region: Origin) {
+    let mut world = World::healthy(Shape::plain(2));
+    let [east, writer] = [Origin(0), region].map(|region| world.new_process(region));
+    let topic = run(&mut world, &east, async |client| client.create_topic("orders", 1).await.unwrap());
+    let time = append(&mut world, &east, &topic, "before") + SECOND;
+    world.run_for(2 * SECOND);
+    let own = topic.clone();
+    let place = run(&mut world, &east, async move |client| {
+        client.session().read([&own], Start::Time(time), Until::End).await.unwrap().bookmark()
+    });
+    Vec::from_iter(world.all_nodes()).into_iter().for_each(|node| world.jump_wall_clock(node, -3_600_000));
+    append(&mut world, &east, &topic, "cause");
+    world.run_for(SECOND);
+    assert!(append(&mut world, &writer, &topic, "slow") < time);
+    Vec::from_iter(world.all_nodes()).into_iter().for_each(|node| world.jump_wall_clock(node, 3_600_000));
+    world.run_for(3 * SECOND);
+    assert!(append(&mut world, &writer, &topic, "right") > time);
+    world.run_for(SECOND);
+    run(&mut world, &east, async move |client| {
+        let mut reader = client.session().read([&topic], Start::Bookmark(place), Until::End).await.unwrap();
+        assert_eq!(rest(&mut reader).await, ["cause", "slow", "right"], "a slow clock hid an entry");
+    });
+}
+
+#[test]
+fn nor_does_it_hide_the_regions_own_entries_from_a_read_that_goes_on_much_later() {
+    go_on_much_later_than_an_append_in(Origin(0));
+}
+
+#[test]
+#[ignore = "open bug: BUG-6121"]
+#[should_panic(expected = "a slow clock hid an entry")]
+fn open_bug_nor_another_regions() {
+    go_on_much_later_than_an_append_in(Origin(1));
+}

@@ -48,7 +48,7 @@ pub enum Start {
     /// region's order, so it gives the same entries in every region. The entry need not be on the shards.
     Stamp(Stamp),
     /// With each region's first entry whose [time](crate::Entry::time) is no earlier than this, even if that has yet to be
-    /// written or to arrive. If the time has passed, a slow clock hides nothing that follows the read's opening. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
+    /// written or to arrive. If the time has passed, a slow clock hides nothing that this region appends later. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
     Time(SystemTime),
     /// With the last so many entries before [`Self::End`], or with all if there are fewer. The read fails with
     /// [`ReadError::Trimmed`] if some of them are gone.

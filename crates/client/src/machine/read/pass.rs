@@ -318,7 +318,10 @@ impl Pass {
         ready.retain_mut(|entry| {
             let origin = entry.origin();
             starts_anew |= entry.starts_anew();
-            if started[origin] == Stamp::ZERO && entry.time_ms() < bookmark.from_ms {
+            let opened_at = bookmark.opened_at;
+            let follows_opening =
+                opened_at > Stamp::ZERO && origin == opened_at.origin() && entry.stamp > opened_at;
+            if started[origin] == Stamp::ZERO && entry.time_ms() < bookmark.from_ms && !follows_opening {
                 (bookmark.began[origin], bookmark.anchors.0[origin]) = (entry.stamp, anchors[origin]);
                 return false;
             }
