@@ -11,6 +11,8 @@
 A region with owners, or with updates that commute, records that in `_home.TOPIC` before its first update, and then reads the log. Either it finds a home's claim, or its record came before it admitted the claim, and the claimant's round trip brings the record.
 So one of them is always refused, and only the home waits. The first fix left this out, in the belief that recording needs a round trip.
 
+An independent test of that found that the log's name was too long for a topic of 244 bytes or more. It is now cut to 249.
+
 **What no fix can do.** Owners in one region and `commutes` in another miss each other if each is first used before the other's record arrives. Both promise to go on in a split, where neither can tell that from a like declaration.
 Replicas that start later are refused. It does harm only if `commutes` is untrue, which Sennit cannot check in any case.
 

@@ -377,3 +377,18 @@ fn a_home_that_was_claimed_in_a_split_finds_the_owners_of_the_other_side() {
     heal(&mut world);
     assert_eq!(sell_as_home(&mut world, EAST, "1b"), Sale::OtherDeclaration);
 }
+
+#[test]
+fn a_topic_with_the_longest_name_records_its_declaration() {
+    let mut world = start(2);
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let topic = session.client().create_topic(&"s".repeat(249), 1).await.unwrap();
+        let hall = session
+            .state_machine("hall", &topic, Sold::new(), |_: &mut Sold, _: &Entry| {}, Default::default())
+            .await;
+        let mut hall = hall.unwrap().across_regions(AcrossRegions::Commuting);
+        assert_eq!(sell_with(&mut hall, &["a"]).await, Sale::Sold);
+    });
+}

@@ -112,7 +112,9 @@ pub(super) async fn share(client: &Client, topic: &Topic, sharing: Sharing) -> R
 
 impl HomeLog {
     async fn open(client: &Client, topic: &Topic) -> Result<Self, StateError> {
-        let name = format!("{HOME_PREFIX}{}", topic.name());
+        // Topics whose long names begin alike share a log, since each record names its topic.
+        let mut name = format!("{HOME_PREFIX}{}", topic.name());
+        name.truncate(sennit_wire::MAX_TOPIC_NAME_BYTES);
         let log = match client.describe_topic(&name).await {
             Err(TopicError::Unknown(_)) => client.create_topic_with(&name, 1, Retain::Forever).await,
             found => found,
