@@ -308,6 +308,7 @@ Older entries use earlier words:
 | 610 | [One copy of an atomic entry is primary](610-one-copy-of-an-atomic-entry-is-primary.md) | In use |
 | 630 | [A state machine declares which regions make its updates](630-a-state-machine-declares-its-regions.md) | In use |
 | 980 | [A leader that lasts](980-a-leader-that-lasts.md) | In use |
+| 981 | [A property of offsets and groups](981-a-property-of-offsets-and-groups.md) | In use |
 
 ## Security
 
@@ -407,6 +408,7 @@ Older entries use earlier words:
 | 920 | [Independent tests of 0.7.0, and of the first fixes after it](920-independent-tests-of-the-first-fixes.md) | A review |
 | 921 | [What the first fixes after 0.7.0 cost](921-what-the-first-fixes-cost.md) | Measured |
 | 985 | [The leads of wrong answers](985-the-leads-of-wrong-answers.md) | A review |
+| 990 | [Independent tests beside the speed work](990-independent-tests-beside-the-speed-work.md) | A review |
 | 665 | [An independent test of the fast path, and of the new tests](665-testing-the-fast-path.md) | A review |
 | 850 | [An independent test of ledgers over HTTP, erasure, compressed fetches and quotas](850-testing-ledgers-erasure-and-quotas.md) | A review |
 

@@ -5,32 +5,42 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Since 0.7.0
 
-[The table of bugs](#bugs) has every one that has a script. [920](920-independent-tests-of-the-first-fixes.md) has the leads, the fixes that no independent test has tried, and the tests that now cover less.
+[The table of bugs](#bugs) has every one that has a script. [920](920-independent-tests-of-the-first-fixes.md) and [990](990-independent-tests-beside-the-speed-work.md) have the leads, the fixes that no independent test has tried, and the tests that now cover less.
 
-**Not begun:** the crowds and frozen clients (BUG-5501, 5502 and 5505 to 5510), the Go and Java clients (5601 to 5608), most outages (5404 to 5407, and 5702 to 5704), and one budget of memory for all ports.
+**Not begun:** the crowds and frozen clients (BUG-5501, 5502 and 5505 to 5510), most of the Go and Java clients' (5601, 5603 to 5605, 5607 and 5608), most outages (5405 to 5407, 5702 to 5704 and 5930), and one budget of memory for all ports.
+
+**Speed, against its goals:**
+
+- **Heals** on 27 servers are within twice the bare control, and a tenth faster, with ranges that overlap ([931](931-a-backlog-moves-to-an-idle-holder.md)). The hottest reader's local p99 still reaches 3.6 s, against 1. Busy nodes are taken for slow or silent in mid-heal, so lanes still move then. 81 servers, TLS and compacted backlogs were not timed. BUG-4840 has a patch that fails one seed.
+- **History** costs 58 to 120% more cores, against a quarter. zstd alone exceeds that goal, so it needs compressing once for the cluster ([940](940-what-keeping-history-costs.md)). A wide read of packed, mostly random entries of 64 bytes costs 30% more than it did. Release builds no longer read a block back before deleting its source.
+- **Placement** makes 0.6 to 1.9 moves a minute on shifting hosts, against under one, and made 8 to 14 ([951](951-placement-has-a-budget.md)). That is from the simulator and one run of debug builds, whose p99 rose from 237 to 270 ms. A burst drains no sooner. Weights stay, since one weak node is a hundred times worse without them.
+- **Two of seven fleets pass,** against four ([960](960-where-the-fleets-time-goes.md), [963](963-fewer-wake-ups-for-the-fleets.md)). `crowd` misses only its CPU, `narrow` only its append p99, and `guards` by 8%. `bulky` and `medley` miss by far, and `medley`'s p99 may be a few ms worse than 0.7.0's. `costs::a_steady_load…` is one round under its limit.
+- The reading half of `cargo bench -p sennit --bench alone` does not finish, at 0.7.0 or since.
 
 **Not run:**
 
-- Most of `testing/reproductions`. About 50 older scripts ran amid the fixes, and passed. The scripts that need older releases did not run, and the new refusals may stop some before their verdicts.
-- New seeds, the audit, and most planted bugs. Seeds 1731700874, 1731701371, 1731701022, 1731702246, 1731700987 and 104001920 failed on 0.7.0, and are not traced. The first may be a wrong answer.
-- BUG-5401's fix on separate machines, and 5403's cost to a heal on a quiet one. No seed has a split that outlasts a share, or a thin link with many nodes.
-- `lifetimes` with unlike retentions, erasures and lost objects, and a property of Kafka's offsets that has overrules and restores on real nodes.
-- BUG-5931's script since its fix, whose cause is from reading. BUG-5909 was never reproduced. Several new waits have no test with a full disk, and each bug's file says which of its tests were seen to fail.
-- `.ci/run` whole on the last commit. Its steps ran apart, on several commits. `a_large_update_leaves_a_node_in_parts…` failed once on an overloaded machine, and is not traced.
-- Eased tests: those of a starved relay, a short retention and an idle broker are back. The others are not.
+- The `open` scripts of `testing/reproductions`, and the `fixed` ones since the speed work. 990 has their run on the code before it.
+- The audit, and most planted bugs. Seeds 1731701371, 1731700987 and 104001920 failed on 0.7.0, pass under today's schedules, and are not traced. In the first, a loss was accepted that another region could repair.
+- A lag with no split on separate machines (BUG-5401). No seed has a split that outlasts a share, or a thin link with many nodes.
+- `lifetimes` with unlike retentions, erasures and lost objects. The property of Kafka's offsets has run to its end with one seed.
+- BUG-5909 was never reproduced. Several new waits have no test with a full disk, and each bug's file says which of its tests were seen to fail.
+- Eased tests: those of a starved relay, a short retention and an idle broker are back. The others are not. `a_large_update_leaves_a_node_in_parts…` failed once on an overloaded machine, and is not traced.
 
 **What the fixes leave:**
 
-- **Erasure.** A reader that is paused for under a second, is behind a slow link, or repeats an interrupted Python call can give entries that were trimmed meanwhile (BUG-5101, 5821). A late upload stays until its lane next looks (BUG-5105).
-- **Keeping.** `retire` does not compare explicit trims. `forget` refuses only a known lack, and `drain` cannot tell whether a node that is down has diverged. For one period of uploads after a retention is shortened below their lag, `restore` needs `--accept-loss`.
+- **Erasure.** A reader that is paused for under a second, is suspended with its machine, or is behind a slow link can give entries that were trimmed meanwhile (BUG-5101, 5821). A late upload stays until its lane next looks (BUG-5105).
+- **Keeping.** `retire` does not compare the logs of groups and snapshots, and its check of trims has no grace for regions that trim by turns (BUG-6204). `forget` refuses only a known lack, and `drain` cannot tell whether a node that is down has diverged. For one period of uploads after a retention is shortened below their lag, `restore` needs `--accept-loss`.
+  The two `O18` assertions in `storage/archive/rewrite.rs` judge what was read from the bucket.
 - **An untraced stall.** If every `Undo::Topic` counts as an entry, seed 3 of `copies_leave_retention_the_room_to_free_a_disk` stops east's epoch lane on exhausted disks. BUG-5921's fix was narrowed to avoid it, so the cause is still there.
-- **Groups.** Kafka's groups are still created once a region has been silent for 2.2 s, so `HearFromRegions` keeps its timers. From reading, forcing a `per-key` group across the upgrade can skip an atomic entry (BUG-5840).
-  A group that is given the bookmark of a read from a time takes its places, and not its time (BUG-5210). A reader from `oldest` that stops before a hole's page resumes unchecked (BUG-5212). `group describe` says "is moving to" of a new group that awaits a region.
-- **Kafka.** Offsets that fall only by an overrule can go unnoticed in a changelog, or leave a refused standby with its group (BUG-5305). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
-- **`sennit append` now shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
-- **A start at a time** passes over all that a region appends while its clock is behind that time, until one of its entries is late enough, and says nothing (BUG-5210).
-- **The trickle of copies** to a disk without headroom (BUG-5402) has had no independent test. The bug's script still passes.
-- **Costs that are not timed** in a release build: counting keys on a guarded shard (BUG-5205), and the queue of waiting appends (BUG-5901).
+- **Groups.** Kafka's groups are still created once a region has been silent for 2.2 s, so `HearFromRegions` keeps its timers. From reading, forcing a `per-key` group across the upgrade can skip an atomic entry (BUG-5840). `group describe` says "is moving to" of a new group that awaits a region.
+- **Kafka.** A Streams program that worked in far only during a split, and is started in east with the same state folder before the heal, is not refused (BUG-5305). No test has a joiner after an overrule (BUG-6100). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
+  librdkafka's records take an extra hop once heads have moved, which is not timed, and an added node gets none until an older one restarts ([980](980-a-leader-that-lasts.md)).
+- **Quotas.** Kafka's records with `acks=0` still wait, so a paused producer's can land late. So can an HTTP append that a failover holds (BUG-5220).
+- **Owners in one region and `commutes` in another** miss each other if both are first used before either record arrives (BUG-5207).
+- **A start at a time** still goes by a slow clock for entries that do not follow its opening, and for a time that is yet to come (BUG-6121).
+- The binary form of a batch skips a numbered key's binding (BUG-6122).
+- **`sennit append` shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
+- **The trickle of copies** to a disk without headroom (BUG-5402) has had no test that is known to reach it, but for the bug's script.
 
 ## From 0.7.0
 
@@ -39,11 +49,11 @@ BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners
 - **Offsets** ([600](600-numberings-of-offsets.md)). Topics and regions from before format 8 keep their offsets, which begin at 0 in every region until their next overrule or restore, so another region's offset is not refused there.
   Putting all of a region's disks back to snapshots begins no new numbering. Two restores from one backup are kept apart only by the clock.
 - **Kafka's groups** ([605](605-refusing-a-kafka-group-its-place.md)). `group move` to the region that already has a group does not reserve it. No test has a slow move of a Kafka group, or lost commits in two regions.
-- **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane. A loss by `admin exclude` alone leaves no gap.
+- **Gaps after an overrule** ([616](616-gaps-after-an-overrule.md)). If another lane cannot say what it shared, a topic that the epoch lane has lost too gets no gap. `status` does not say that an overrule is waiting for the epoch lane.
 - That two full regions cannot wait for each other's retention is from reading, for disks of like sizes ([620](620-retention-takes-only-a-prefix.md)).
 - An object that the bucket cannot read, and that no disk has, stops its stream's scrub until an operator deletes it (BUG-4080). No test deletes one so.
 - **A state machine's home** ([630](630-a-state-machine-declares-its-regions.md#limits)) cannot be handed over while its replicas run, and is not in the mixed seeds.
-- A region that is added after a raise may choose other primaries for the oldest atomic entries of a lax or rival topic ([610](610-one-copy-of-an-atomic-entry-is-primary.md)).
+- A region that 0.7.0 added after a raise may have chosen other primaries for the oldest atomic entries of a lax or rival topic ([610](610-one-copy-of-an-atomic-entry-is-primary.md)).
 - A lone survivor cannot look up topics for a new client.
 - The controller still lowers `min_replicas` to the size of a smaller region. Only the simulator reaches that (BUG-4120).
 - A lost region's change of retention can outlive its earlier change of configs, and the seeds of lifetimes now allow that (BUG-4140).
@@ -67,9 +77,9 @@ BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners
 ### The fast path
 
 - **Ten of 32 scenes pass** ([871](871-the-figures-of-0.7.md)). **`full-load` is at the machine's edge, and fell behind in all three of its last full runs.** When it holds, a core takes about 200,000 and p99 is 30 to 50 ms, against 250,000 and 12.
-  Earlier code held it more often, at up to 221,000 and 20 ms, on other hosts (773, 870). No run in turn has compared them. The engine's new rule for taking a thread rests on few runs, and has no test.
+  Earlier code held it more often, at up to 221,000 and 20 ms, on other hosts (773, 870). No run in turn has compared them.
 - **Falling behind feeds itself,** through checkpoints, sums of late pages and striping. The ten-minute run was up to 9 s behind for 70 s on a busy host, with two failovers. After two cores were taken for 5 s, p99 stayed at 37 to 61 ms.
-- **With three regions on one ext4 disk, append p99 is 250 ms at 461,000 a second, against 15. That is untraced** (871). At 224,000 it was 11 ms in one short run that kept 30 s.
+- **With three regions on one ext4 disk, append p99 is 250 ms at 461,000 a second, against 15** (871). That is the virtual disk's, on which a bare writer does worse. At 224,000 it was 11 ms in one short run that kept 30 s.
   A log that is kept for long must be compacted, which takes 3.8 cores there, at a p99 of 19 or more. 57% of the slow batches overlap the freeing of files (885).
 - **Kafka's port takes 1.3 times Kafka's records a core, against 2.** Without compaction it costs up to 12% more than 0.5.0, and the broker's thread a fifth more (890). `bulky` has no figure through it.
 - `full-load` takes 14.8 cores, where its bytes need 4.6 ([870](870-where-the-time-goes.md)). One run without overrun mode or striping, and with larger drafts, took 13.5 at a p99 of 15.7 ms. That is unconfirmed, and its parts are built and left out (895).
@@ -88,7 +98,7 @@ BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners
 - **Not built:** round robin by cost in the inbox and at heads, so `lag_ms` and `Crowded` still go to every client of a node; and one request for all of a node's lanes. The striper and the readers' turns keep token buckets of their own (781).
 - **Quotas** were measured once, in a debug build on one node. The simulator has none. A group's heartbeats wait behind their own token's flood (780).
 - BUG-4532's fix has run only in the simulator. Kafka's turns are back, and why they once caused BUG-3802 was traced only by reading (781).
-- **Overload:** `overload`'s worst second had 94% of its peak in one run and 83.5% in another, against 85% (871, 891). Lone clients and `medley`'s mix have not been overloaded. Of the seven fleets, only `surge` passes. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
+- **Overload:** `overload`'s worst second had 94% of its peak in one run and 83.5% in another, against 85% (871, 891). Lone clients and `medley`'s mix have not been overloaded. Three times the capacity has run only in the simulator and on starved nodes. The 30 ms at which atomic windows are cut was chosen on one script, which collapses at 100 ms (720).
 - `crowd`'s p99 rose by 7 to 14 ms with 720 to 722. Narrowing the hold (737) gained nothing, so the cause is unknown. With one lane for each node it is 12 to 15 ms.
 - A tail's SDK still visits every cursor, and updates are budgeted by a constant (736).
 - **An agreement costs the engines 4 to 8% less, where the aim was half** (716). Its profile is flat, so it needs fewer commits. Timing in receipts adds about 2 ms to a client that makes only atomic appends (715).
@@ -105,7 +115,7 @@ BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners
   2 million held, with p99s of 289 ms and 3.1 s. Faults and the hot spot have not run there since 790, where they missed.
 - The hottest readers still fell up to 22 s behind there, though they regained ground. BUG-4541's gain is shown only in the simulator.
 - **Heals took 15.7 s and over 22 there, against 790's 13 on other machines. A regression is not ruled out.** The hottest stream crosses one pair of servers, and lanes move during a heal.
-- **Weights do not rest** on hosts whose noise moves: 243 moves in five minutes. In a simulated region with no room, one case has had a remote p99 of 9.1 s since 791, and had 1.1 before.
+- In a simulated region with no room, one case has had a remote p99 of 9.1 s since 791, and had 1.1 before.
 - **In two tries of five, a node whose fsyncs took 39 ms longer got no weight in 32 s** (910). By inference it had one replica, or was the busiest. The audit's scenario `weights` never raised one.
 - Ejection for long round trips and slow links stays, since ten fault tests fail without it. A weak node is tried again every 5 to 40 minutes, which can cost seconds of lag.
 
@@ -152,7 +162,6 @@ BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners
 ### Tests
 
 - **Most of the planted bugs have not run on 0.7.0.** They all apply. Of 39 that ran, two survived, and now have tests ([905](905-releasing-0.7.0.md)). 4040, 4400, the 109 that moved and most from 4541 on have never run, and 18 bugs have only seeds (750). BUG-611's script does not catch its bug.
-- **Seed 104001920 fails, and is not traced:** with one replica of each lane, a node's range map stays incomplete after the faults end.
 - Under a new salt, two thirds of the scripts ran, and seven failed: one by BUG-4840, and six in their set-ups or expectations ([911](911-new-seeds-and-a-new-salt.md)).
 - BUG-3588, 4552, 4810 and 4840 have no test that is expected to fail, nor have 303, 305 and 307, which are faults of tests.
 - No recording has an overrule. The upgrade's load is light, and its new checks were never seen to fail. The manual's upgrade on Kubernetes has not run.
