@@ -748,10 +748,12 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [6102](bug-6102-sarama-skips-in-a-recreated-topic.md) | critical | fixed | Sarama skips in a recreated topic |
 | [6103](bug-6103-a-deleted-topics-commit-keeps-a-group-out.md) | medium | fixed | A deleted topic's commit keeps a group out of an earlier region |
 | [6104](bug-6104-a-fetch-that-waits-gives-trimmed-records.md) | high | fixed | A fetch that waits for its quota gives trimmed records |
+| [6105](bug-6105-a-cut-off-broker-reorders-records.md) | critical | fixed | A broker that is cut off reorders librdkafka's records |
 | [6120](bug-6120-a-follower-from-oldest-skips-after-it-has-caught-up.md) | critical | fixed | A follower from oldest skips after it has caught up |
-| [6121](bug-6121-a-slow-clock-hides-new-entries-from-a-read.md) | critical | fixed | A slow clock hides new entries from a read from a time |
+| [6121](bug-6121-a-slow-clock-hides-new-entries-from-a-read.md) | critical | **open** | A slow clock hides new entries from a read from a time |
 | [6122](bug-6122-a-reused-numbered-key-appends-part-of-a-batch.md) | medium | fixed | A reused numbered key appends part of a batch |
 | [6123](bug-6123-a-suspended-node-serves-trimmed-entries.md) | high | fixed | A suspended node serves trimmed entries |
+| [6124](bug-6124-a-quota-doubles-and-drops-saramas-records.md) | critical | fixed | A quota doubles and drops sarama's records |
 | [6200](bug-6200-a-changed-retention-strands-a-retiring-region.md) | high | fixed | A changed retention strands a retiring region |
 | [6201](bug-6201-a-retirement-overlooks-what-a-changed-retention-keeps.md) | critical | fixed | A retirement overlooks what a changed retention keeps |
 | [6202](bug-6202-a-client-keeps-the-routes-of-a-forgotten-growth.md) | high | fixed | A client keeps the routes of a forgotten growth |

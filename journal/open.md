@@ -35,9 +35,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - **Groups.** Kafka's groups are still created once a region has been silent for 2.2 s, so `HearFromRegions` keeps its timers. From reading, forcing a `per-key` group across the upgrade can skip an atomic entry (BUG-5840). `group describe` says "is moving to" of a new group that awaits a region.
 - **Kafka.** A Streams program that worked in far only during a split, and is started in east with the same state folder before the heal, is not refused (BUG-5305). No test has a joiner after an overrule (BUG-6100). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
   librdkafka's records take an extra hop once heads have moved, which is not timed, and an added node gets none until an older one restarts ([980](980-a-leader-that-lasts.md)).
-- **Quotas.** Kafka's records with `acks=0` still wait, so a paused producer's can land late. So can an HTTP append that a failover holds (BUG-5220).
+- **Quotas.** A token can run 30 s ahead, or 300 s with many Kafka connections. Kafka's records with `acks=0` still wait, so a paused producer's can land late. So can an HTTP append that a failover holds (BUG-5220).
 - **Owners in one region and `commutes` in another** miss each other if both are first used before either record arrives (BUG-5207).
-- **A start at a time** still goes by a slow clock for entries that do not follow its opening, and for a time that is yet to come (BUG-6121).
+- **A start at a time** still goes by a slow clock for entries that do not follow its opening, and for a time that is yet to come. It can also pass over another region's new entries, which 0.7.0 gave (BUG-6121).
 - The binary form of a batch skips a numbered key's binding (BUG-6122).
 - **`sennit append` shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
 - **The trickle of copies** to a disk without headroom (BUG-5402) has had no test that is known to reach it, but for the bug's script.
@@ -239,6 +239,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [5911](bug-5911-a-number-given-to-another-shard-seems-committed.md) | medium | A lost number that is given to another shard seems committed |
 | [5930](bug-5930-atomic-appends-overrun-the-reserve.md) | high | Atomic appends overrun the reserve |
 | [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | An old topic's offset is taken in another region |
+| [6121](bug-6121-a-slow-clock-hides-new-entries-from-a-read.md) | critical | A slow clock hides new entries from a read from a time |
 | [6206](bug-6206-a-retirement-is-refused-for-entries-that-do-not-exist.md) | low | A retirement is refused for entries that do not exist |
 
 <!-- end -->
