@@ -230,7 +230,8 @@ impl Follow {
         let count = layout.data_lane_count();
         let at = |place| (place, layout.data_lanes().nth(place).expect("it is below the count"));
         let (place, lane) = match self.next_place {
-            Some(place) => at(place),
+            // A new controller may know of fewer splits.
+            Some(place) => at(place % count),
             None if local > ctx.view.after && ctx.view.may_have_lane(local.lane()) => {
                 (local.lane().0.into(), local.lane())
             }
