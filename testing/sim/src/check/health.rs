@@ -43,7 +43,7 @@ fn judge_region(world: &World, region: Origin) -> Result<(), String> {
         require(history.is_complete && history.short_ranges == 0 && history.unheard.is_empty(), || {
             format!("a node's range map is not whole: n{node} has {history:?}")
         })?;
-        require(!disk.full, || format!("a disk is full: n{node}"))?;
+        require(!disk.full, || format!("a disk is full: n{node} has {disk:?}"))?;
     }
     let (routes, layout) =
         (&reports[0].routes, world.cluster.layout().with_splits(&reports[0].routes.splits));
