@@ -180,6 +180,8 @@ Older entries use earlier words:
 | 963 | [Fewer wake-ups for the fleets](963-fewer-wake-ups-for-the-fleets.md) | In part |
 | 970 | [Where the time goes before the speed work](970-where-the-time-goes-before-the-speed-work.md) | Measured |
 | 971 | [The engine's thread keeps its rule](971-the-engines-thread-keeps-its-rule.md) | Not kept |
+| 972 | [The main job on a real disk](972-the-main-job-on-a-real-disk.md) | Measured |
+| 973 | [The figures after the speed work](973-the-figures-after-the-speed-work.md) | Measured |
 
 ## Reading
 

@@ -12,9 +12,10 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 **Speed, against its goals:**
 
 - **Heals** on 27 servers are within twice the bare control, and a tenth faster, with ranges that overlap ([931](931-a-backlog-moves-to-an-idle-holder.md)). The hottest reader's local p99 still reaches 3.6 s, against 1. Busy nodes are taken for slow or silent in mid-heal, so lanes still move then. 81 servers, TLS and compacted backlogs were not timed. BUG-4840 has a patch that fails one seed.
-- **History** costs 58 to 120% more cores, against a quarter. zstd alone exceeds that goal, so it needs compressing once for the cluster ([940](940-what-keeping-history-costs.md)). A wide read of packed, mostly random entries of 64 bytes costs 30% more than it did. Release builds no longer read a block back before deleting its source.
+- **History** costs 58 to 120% more cores, against a quarter. zstd alone exceeds that goal, so it needs compressing once for the cluster ([940](940-what-keeping-history-costs.md)). Those figures, and `real-disk`'s, are from before a faster level of zstd was taken out again. Release builds no longer read a block back before deleting its source.
 - **Placement** makes 0.6 to 1.9 moves a minute on shifting hosts, against under one, and made 8 to 14 ([951](951-placement-has-a-budget.md)). That is from the simulator and one run of debug builds, whose p99 rose from 237 to 270 ms. A burst drains no sooner. Weights stay, since one weak node is a hundred times worse without them.
 - **Two of seven fleets pass,** against four ([960](960-where-the-fleets-time-goes.md), [963](963-fewer-wake-ups-for-the-fleets.md)). `crowd` misses only its CPU, `narrow` only its append p99, and `guards` by 8%. `bulky` and `medley` miss by far, and `medley`'s p99 may be a few ms worse than 0.7.0's. `costs::a_steady_load…` is one round under its limit.
+- **Beside 0.7.0, `kill-at-peak` takes 5% more CPU, `guards` 5 to 20% more, `spikes` 1 to 8% more, and `catch-up-full` 2 to 7% longer,** in every pair of short runs. None is traced ([973](973-the-figures-after-the-speed-work.md)). `real-disk` takes 52,000 to 57,000 a core at a p99 of 10 to 12 ms. It has not run for its whole 60 s, and its compaction may be behind.
 - The reading half of `cargo bench -p sennit --bench alone` does not finish, at 0.7.0 or since.
 
 **Not run:**
@@ -26,17 +27,18 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - BUG-5909 was never reproduced. Several new waits have no test with a full disk, and each bug's file says which of its tests were seen to fail.
 - Eased tests: those of a starved relay, a short retention and an idle broker are back. The others are not. `a_large_update_leaves_a_node_in_parts…` failed once on an overloaded machine, and is not traced.
 
-**What the fixes leave:**
+**What the fixes leave.** Several of these can give a wrong answer, and have no failing test yet, so the README does not count them:
 
 - **Erasure.** A reader that is paused for under a second, is suspended with its machine, or is behind a slow link can give entries that were trimmed meanwhile (BUG-5101, 5821). A late upload stays until its lane next looks (BUG-5105).
 - **Keeping.** `retire` does not compare the logs of groups and snapshots, and its check of trims has no grace for regions that trim by turns (BUG-6204). `forget` refuses only a known lack, and `drain` cannot tell whether a node that is down has diverged. For one period of uploads after a retention is shortened below their lag, `restore` needs `--accept-loss`.
   The two `O18` assertions in `storage/archive/rewrite.rs` judge what was read from the bucket.
+- **A disk of 1 MiB can stay full for good,** with 800 KB in use on an idle node that is to keep far less. Seeds 3083 and 25150908 show it just before the commit "storage: compress at level 1 again". They pass since, probably by chance, so it has no failing test (940).
 - **An untraced stall.** If every `Undo::Topic` counts as an entry, seed 3 of `copies_leave_retention_the_room_to_free_a_disk` stops east's epoch lane on exhausted disks. BUG-5921's fix was narrowed to avoid it, so the cause is still there.
 - **Groups.** Kafka's groups are still created once a region has been silent for 2.2 s, so `HearFromRegions` keeps its timers. From reading, forcing a `per-key` group across the upgrade can skip an atomic entry (BUG-5840). `group describe` says "is moving to" of a new group that awaits a region.
 - **Kafka.** A Streams program that worked in far only during a split, and is started in east with the same state folder before the heal, is not refused (BUG-5305). No test has a joiner after an overrule (BUG-6100). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
   librdkafka's records take an extra hop once heads have moved, which is not timed, and an added node gets none until an older one restarts ([980](980-a-leader-that-lasts.md)).
 - **Quotas.** A token can run 30 s ahead, or 300 s with many Kafka connections. Kafka's records with `acks=0` still wait, so a paused producer's can land late. So can an HTTP append that a failover holds (BUG-5220).
-- **Owners in one region and `commutes` in another** miss each other if both are first used before either record arrives (BUG-5207).
+- **Owners in one region and `commutes` in another** miss each other if both are first used before either record arrives (BUG-5207). From reading, a home's claim that never won goes on refusing other regions' owners.
 - **A start at a time** still goes by a slow clock for entries that do not follow its opening, and for a time that is yet to come. It can also pass over another region's new entries, which 0.7.0 gave (BUG-6121).
 - The binary form of a batch skips a numbered key's binding (BUG-6122).
 - **`sennit append` shares BUG-5705,** whose file argues that no sound barrier exists with two lanes down.
@@ -79,8 +81,7 @@ BUG-3098 is closed as a limit. The lines on offsets, gaps and homes have corners
 - **Ten of 32 scenes pass** ([871](871-the-figures-of-0.7.md)). **`full-load` is at the machine's edge, and fell behind in all three of its last full runs.** When it holds, a core takes about 200,000 and p99 is 30 to 50 ms, against 250,000 and 12.
   Earlier code held it more often, at up to 221,000 and 20 ms, on other hosts (773, 870). No run in turn has compared them.
 - **Falling behind feeds itself,** through checkpoints, sums of late pages and striping. The ten-minute run was up to 9 s behind for 70 s on a busy host, with two failovers. After two cores were taken for 5 s, p99 stayed at 37 to 61 ms.
-- **With three regions on one ext4 disk, append p99 is 250 ms at 461,000 a second, against 15** (871). That is the virtual disk's, on which a bare writer does worse. At 224,000 it was 11 ms in one short run that kept 30 s.
-  A log that is kept for long must be compacted, which takes 3.8 cores there, at a p99 of 19 or more. 57% of the slow batches overlap the freeing of files (885).
+- A log that is kept for long must be compacted, which took 3.8 cores on one ext4 disk at 224,000 a second, at a p99 of 19 or more. 57% of the slow batches overlap the freeing of files (885).
 - **Kafka's port takes 1.3 times Kafka's records a core, against 2.** Without compaction it costs up to 12% more than 0.5.0, and the broker's thread a fifth more (890). `bulky` has no figure through it.
 - `full-load` takes 14.8 cores, where its bytes need 4.6 ([870](870-where-the-time-goes.md)). One run without overrun mode or striping, and with larger drafts, took 13.5 at a p99 of 15.7 ms. That is unconfirmed, and its parts are built and left out (895).
 - A busy machine makes links between regions look congested. They are then striped, and copy what they send, for over a minute. `trickle` costs 50 fsyncs and 300 switches of thread for each append, so it needs fewer epochs.
