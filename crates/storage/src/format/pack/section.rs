@@ -7,12 +7,13 @@ use std::ops::Range;
 
 use sennit_wire::{Wire, checksum};
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::compress_bound;
+use zstd::zstd_safe::{CParameter, ParamSwitch, compress_bound};
 
 use crate::format::BLOCK_BYTES;
 
-/// Higher levels gain little on sections this small, and lower ones save little time. See journal/102 and 940.
-const ZSTD_LEVEL: i32 = 1;
+/// Every replica compresses every byte. These take a quarter less time than level 1, and JSON is 1 to 5% larger. See journal/940.
+const ZSTD_LEVEL: i32 = -3;
+const ZSTD_MIN_MATCH_BYTES: u32 = 6;
 
 /// A block ends with the record that fills it, and no record is larger than a frame on the wire.
 const MAX_PLAIN_BYTES: usize = 2 * sennit_wire::frame::MAX_FRAME_BYTES;
@@ -25,6 +26,9 @@ thread_local! {
 
 fn compressor() -> io::Result<Compressor<'static>> {
     let mut zstd = Compressor::new(ZSTD_LEVEL)?;
+    zstd.set_parameter(CParameter::MinMatch(ZSTD_MIN_MATCH_BYTES))?;
+    // A negative level would do without Huffman codes, and text would take half as much again.
+    zstd.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
     // A section's own checksum is taken after compression. This one makes a fault before that into damage, which is repaired.
     zstd.include_checksum(true)?;
     Ok(zstd)
