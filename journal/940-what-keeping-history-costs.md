@@ -6,11 +6,9 @@ To repeat: `testing/scenes/keeping.py`. The two smaller programs are in the comm
 **The problem.** At 461,000 JSON entries a second, nine nodes took 9.9 cores if they kept their history, and 5.3 if retention took it at once ([885](885-what-appends-wait-behind.md) has the same at half the rate).
 The goal was a quarter more, which allows 320 ns for each entry on each replica, with disks at most a quarter larger.
 
-**The answer.** Compaction took about 43% less CPU, for 2% more disk. History still costs 60 to 120% more cores. It had cost more than we thought.
+**The answer.** Compaction takes about 43% less CPU, for 2% more disk. History still costs 60 to 120% more cores. It had cost more than we thought.
 
-**The faster level was taken out after these runs.** With it, seeds 3083 and 25150908 each ended with a disk of 1 MiB that stayed full, and at level 1 both pass. The code is before the commit "storage: compress at level 1 again".
-So add about 90 ns to each "after" below, which leaves a gain of about 38% by arithmetic, and leave out the larger packs. That was not timed again.
-The level is probably not the whole cause: 3083 also failed at level 1 without zstd's checksum. In both, about 800 KB stayed in use on an idle node that was to keep 128 or 512 KiB. That is untraced.
+**Two fixed seeds fail since,** each with a disk of 1 MiB that stays full. BUG-6208 says why the faster level was kept.
 
 ## Where the time went
 
@@ -129,6 +127,7 @@ So no work on one node's code can reach the goal. Compressing once for each regi
 - **A fault in the compressor is found later.** Reading each block back would stop a node before it deleted the originals. Now each frame's layout is checked, before it is compressed, and zstd's own checksum of the plain bytes is stored.
   So such a fault is damage, which a read or the scrubber finds, and peers repair. A lone replica would lose the block. Debug builds, and so the simulator, still read everything back. The bucket's objects had neither check, and gain both.
 - **The format is the same.** A section gains zstd's four bytes, which every release's decoder verifies. All recordings open.
+- Packs and objects of JSON are 1 to 5% larger, and those of prose 14%.
 - Trims, cutoffs and erasures are applied to expanded records, as before. Raises, growth, restores, overrules, new regions and quotas see the same records, since a test holds both shortcuts to the bytes of the plain way.
 
 ## A test that the new layout broke

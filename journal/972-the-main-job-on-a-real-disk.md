@@ -28,3 +28,7 @@ At 700,000, two stretches of 5 s had seconds of 324 and 234 ms, and the rest 11 
 - **The whole scene of 60 s has not been run.** Short runs flatter, since compaction starts late and the disk's spells come about every 37 s.
 - East read the same 3.2 GB at all three rates, so its compaction was probably at a limit, and behind. If so, a lasting load costs more for each entry.
 - The p99 is of all three regions' appends, of which a third wait for the disk. The p99.9 bounds east's p99.7.
+
+## The whole scene
+
+It later ran for its whole 60 s, three times with each of two levels of zstd. The host withheld 5 to 18 cores on average, so those runs say little. Each took all 500,000 a second with no violation, at an append p99 of 52 ms to 4.6 s. The least starved took 12.8 cores, which is 39,000 a core.

@@ -761,6 +761,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [6205](bug-6205-put-back-entries-escape-an-erasure.md) | critical | fixed | Entries that Python put back escape an erasure |
 | [6206](bug-6206-a-retirement-is-refused-for-entries-that-do-not-exist.md) | low | **open** | A retirement is refused for entries that do not exist |
 | [6207](bug-6207-a-client-panics-when-a-split-is-forgotten.md) | high | fixed | A client panics when a split is forgotten |
+| [6208](bug-6208-a-tiny-disk-stays-full.md) | medium | **open** | A tiny disk stays full |
 
 <!-- end -->
 

@@ -12,10 +12,10 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 **Speed, against its goals:**
 
 - **Heals** on 27 servers are within twice the bare control, and a tenth faster, with ranges that overlap ([931](931-a-backlog-moves-to-an-idle-holder.md)). The hottest reader's local p99 still reaches 3.6 s, against 1. Busy nodes are taken for slow or silent in mid-heal, so lanes still move then. 81 servers, TLS and compacted backlogs were not timed. BUG-4840 has a patch that fails one seed.
-- **History** costs 58 to 120% more cores, against a quarter. zstd alone exceeds that goal, so it needs compressing once for the cluster ([940](940-what-keeping-history-costs.md)). Those figures, and `real-disk`'s, are from before a faster level of zstd was taken out again. Release builds no longer read a block back before deleting its source.
+- **History** costs 58 to 120% more cores, against a quarter. zstd alone exceeds that goal, so it needs compressing once for the cluster ([940](940-what-keeping-history-costs.md)). A wide read of packed, mostly random entries of 64 bytes costs 30% more than it did. Release builds no longer read a block back before deleting its source.
 - **Placement** makes 0.6 to 1.9 moves a minute on shifting hosts, against under one, and made 8 to 14 ([951](951-placement-has-a-budget.md)). That is from the simulator and one run of debug builds, whose p99 rose from 237 to 270 ms. A burst drains no sooner. Weights stay, since one weak node is a hundred times worse without them.
 - **Two of seven fleets pass,** against four ([960](960-where-the-fleets-time-goes.md), [963](963-fewer-wake-ups-for-the-fleets.md)). `crowd` misses only its CPU, `narrow` only its append p99, and `guards` by 8%. `bulky` and `medley` miss by far, and `medley`'s p99 may be a few ms worse than 0.7.0's. `costs::a_steady_load…` is one round under its limit.
-- **Beside 0.7.0, `kill-at-peak` takes 5% more CPU, `guards` 5 to 20% more, `spikes` 1 to 8% more, and `catch-up-full` 2 to 7% longer,** in every pair of short runs. None is traced ([973](973-the-figures-after-the-speed-work.md)). `real-disk` takes 52,000 to 57,000 a core at a p99 of 10 to 12 ms. It has not run for its whole 60 s, and its compaction may be behind.
+- **Beside 0.7.0, `kill-at-peak` takes 5% more CPU, `guards` 5 to 20% more, `spikes` 1 to 8% more, and `catch-up-full` 2 to 7% longer,** in every pair of short runs. None is traced ([973](973-the-figures-after-the-speed-work.md)). `real-disk` takes 52,000 to 57,000 a core at a p99 of 10 to 12 ms. Its only runs of the whole 60 s had a starved host, so its compaction may be behind in that figure.
 - The reading half of `cargo bench -p sennit --bench alone` does not finish, at 0.7.0 or since.
 
 **Not run:**
@@ -32,7 +32,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - **Erasure.** A reader that is paused for under a second, is suspended with its machine, or is behind a slow link can give entries that were trimmed meanwhile (BUG-5101, 5821). A late upload stays until its lane next looks (BUG-5105).
 - **Keeping.** `retire` does not compare the logs of groups and snapshots, and its check of trims has no grace for regions that trim by turns (BUG-6204). `forget` refuses only a known lack, and `drain` cannot tell whether a node that is down has diverged. For one period of uploads after a retention is shortened below their lag, `restore` needs `--accept-loss`.
   The two `O18` assertions in `storage/archive/rewrite.rs` judge what was read from the bucket.
-- **A disk of 1 MiB can stay full for good,** with 800 KB in use on an idle node that is to keep far less. Seeds 3083 and 25150908 show it just before the commit "storage: compress at level 1 again". They pass since, probably by chance, so it has no failing test (940).
+- **Two seeds that had passed are now expected to fail** (BUG-6208).
+- **A false `Holes`.** At the commit "storage: compress at level 1 again", seed 399 fails a slow follower from `oldest` with that error, in a region that was neither added nor restored. It is untraced, and has no test under today's schedules. The fixes of BUG-5212 and 6120 changed that code.
 - **An untraced stall.** If every `Undo::Topic` counts as an entry, seed 3 of `copies_leave_retention_the_room_to_free_a_disk` stops east's epoch lane on exhausted disks. BUG-5921's fix was narrowed to avoid it, so the cause is still there.
 - **Groups.** Kafka's groups are still created once a region has been silent for 2.2 s, so `HearFromRegions` keeps its timers. From reading, forcing a `per-key` group across the upgrade can skip an atomic entry (BUG-5840). `group describe` says "is moving to" of a new group that awaits a region.
 - **Kafka.** A Streams program that worked in far only during a split, and is started in east with the same state folder before the heal, is not refused (BUG-5305). No test has a joiner after an overrule (BUG-6100). `--append all` still covers `_group.NAME` and `_home.TOPIC` (BUG-5313). Offsets that 0.7.0 gave twice stay ambiguous (BUG-5302).
@@ -242,6 +243,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [5940](bug-5940-an-old-topics-offset-is-taken-in-another-region.md) | critical | An old topic's offset is taken in another region |
 | [6121](bug-6121-a-slow-clock-hides-new-entries-from-a-read.md) | critical | A slow clock hides new entries from a read from a time |
 | [6206](bug-6206-a-retirement-is-refused-for-entries-that-do-not-exist.md) | low | A retirement is refused for entries that do not exist |
+| [6208](bug-6208-a-tiny-disk-stays-full.md) | medium | A tiny disk stays full |
 
 <!-- end -->
 

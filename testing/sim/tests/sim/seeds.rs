@@ -50,6 +50,20 @@ fn seeds_that_once_failed_pass() {
     );
 }
 
+#[test]
+#[ignore = "open bug: BUG-6208"]
+#[should_panic(expected = "a disk is full: n6")]
+fn open_bug_a_tiny_disk_does_not_stay_full() {
+    expect_clean(Family::Faults, [25150908].into_iter());
+}
+
+#[test]
+#[ignore = "open bug: BUG-6208"]
+#[should_panic(expected = "south-1's disk is full")]
+fn open_bug_a_lone_nodes_tiny_disk_does_not_stay_full() {
+    expect_clean(Family::Faults, [3083].into_iter());
+}
+
 /// BUG-3860 and 3861.
 #[test]
 #[ignore = "long; .ci/run runs it"]
