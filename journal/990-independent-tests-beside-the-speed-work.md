@@ -26,7 +26,7 @@ On the code before the speed work, about 400 scripts that are listed as `fixed` 
 | BUG-3812 | Its 1,040 trims take 0.4 s each, and it ran out of time. | It trims in parallel. |
 | BUG-3782, across an upgrade | It had never run 0.6.0, since the rig reads the program's path as it is imported. | It does, and passes. |
 | BUG-3053, with a short pause | Starved, it showed its bug. It passed three times when not. | That was BUG-3902. |
-| BUG-5403 | Starved, its link did not carry the cluster even before the split. | Not run again yet |
+| BUG-5403 | Starved, its link did not carry the cluster even before the split. | On a quieter machine it passes. |
 | BUG-3051 and 3327 | They fetch an older sarama, and ran without a network. | With one, both pass. |
 
 The third test read those changes, and found them as strict. The fourth found one property no longer tested: that a load which two nodes cannot carry is not passed to a third. Its rule was deleted with the test (951).

@@ -20,6 +20,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 **Not run:**
 
+- `.ci/run` whole on the last commit. A whole run before the last mends failed only by BUG-6208. Its simulations, lints, quick tests and tests of interfaces ran again after them.
 - The `open` scripts of `testing/reproductions`, and the `fixed` ones since the speed work. 990 has their run on the code before it.
 - The audit, and most planted bugs. Seeds 1731701371, 1731700987 and 104001920 failed on 0.7.0, pass under today's schedules, and are not traced. In the first, a loss was accepted that another region could repair.
 - A lag with no split on separate machines (BUG-5401). No seed has a split that outlasts a share, or a thin link with many nodes.
